@@ -1,0 +1,1 @@
+//! The regrow binary, and the local cluster launcher.

@@ -1,0 +1,1 @@
+//! Raft, RocksDB and RPC around the core.

@@ -1,0 +1,119 @@
+//! Clients' requests and the coordinator's responses.
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage, RecipeInfo};
+use crate::{
+    ByteCount, Checkpoint, Content, FileId, FilePath, JobId, JobSpec, ObjectId, Peer, Recipe,
+    RequestToken, Source,
+};
+
+/// A client's request. Each is safe to retry: one that changes something carries a token, and is
+/// answered as it was the first time for [`Request::RETRY_WINDOW`].
+///
+/// A request with a `wait` is answered within that time. If what it waits for has not happened,
+/// the error is retryable and says what is holding it up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Request {
+    /// Describes a file. Gives [`Response::File`].
+    Stat { path: FilePath },
+    /// Up to `limit` paths that start with `prefix` and sort after `after`.
+    /// Gives [`Response::Entries`].
+    List { prefix: String, after: Option<String>, limit: u32 },
+    /// Finds a file's bytes, rebuilding them if they are lost. Gives [`Response::Located`].
+    Open { path: FilePath, wait: Duration },
+    /// Finds an opened file again, after the workers named in `failed` did not serve it.
+    /// Gives [`Response::Located`].
+    Locate { file: FileId, failed: Vec<String>, wait: Duration },
+    /// Removes a path. Gives [`Response::Done`].
+    Remove { token: RequestToken, path: FilePath },
+    /// Removes up to `limit` paths that start with `prefix`. Gives [`Response::Removed`].
+    RemovePrefix { token: RequestToken, prefix: String, limit: u32 },
+    /// Starts writing a file that has no recipe, through a worker on `host` if there is one.
+    /// Gives [`Response::Upload`].
+    BeginUpload { path: FilePath, size: Option<ByteCount>, host: String },
+    /// Saves an upload that its worker has made durable. Gives [`Response::File`].
+    CommitUpload { token: RequestToken, path: FilePath, content: Content, checkpoint: Checkpoint },
+    /// Names a recipe. Its first task will try it. Gives [`Response::Recipe`].
+    AddRecipe { name: String, recipe: Recipe },
+    /// Describes the recipe with this name, or this id in hex. Gives [`Response::Recipe`].
+    ShowRecipe { name: String },
+    /// Recipes in the order of their ids. Gives [`Response::Recipes`].
+    ListRecipes { after: Option<String>, limit: u32 },
+    /// Starts a job. Gives [`Response::Job`].
+    Submit { token: RequestToken, job: JobSpec },
+    /// Describes a job when it ends, or after `wait` if it has not. Gives [`Response::Job`].
+    WatchJob { job: JobId, wait: Duration },
+    /// Jobs, oldest first, without their stages. Gives [`Response::Jobs`].
+    ListJobs { after: Option<String>, limit: u32 },
+    /// Ends a job. The files that it has saved for good stay. Gives [`Response::Job`].
+    CancelJob { job: JobId },
+    /// The stages behind a file. Gives [`Response::Lineage`].
+    Lineage { path: FilePath },
+    /// Where a file is and what is waiting for it. Gives [`Response::Explanation`].
+    Explain { path: FilePath },
+    /// Moves everything off a worker and retires it. Gives [`Response::Done`] once it has left.
+    Drain { worker: String, wait: Duration },
+    /// Describes the cluster. Gives [`Response::Status`].
+    Status,
+}
+
+impl Request {
+    /// For how long the answer to a token is remembered. Clients give up well before.
+    pub const RETRY_WINDOW: Duration = Duration::from_secs(30 * 60);
+    /// The most items in one [`Page`], and the most paths that one request removes.
+    pub const PAGE_ITEMS_MAX: u32 = 1000;
+    /// A longer `wait` is cut to this. A client that is still interested asks again.
+    pub const WAIT_MAX: Duration = Duration::from_secs(60);
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each request says which it gives")]
+pub enum Response {
+    Done,
+    File(FileInfo),
+    Entries(Page<Entry>),
+    Located(Located),
+    Removed { count: u32, more: bool },
+    Upload(UploadTicket),
+    Recipe(Box<RecipeInfo>),
+    Recipes(Page<RecipeInfo>),
+    Job(Box<JobInfo>),
+    Jobs(Page<JobInfo>),
+    Lineage(Lineage),
+    Explanation(Box<Explanation>),
+    Status(Box<ClusterStatus>),
+}
+
+/// Part of a listing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Page<T> {
+    /// The items. There may be none even if more follow.
+    pub items: Vec<T>,
+    /// The `after` that gives the next page, if there may be one.
+    pub next: Option<String>,
+}
+
+/// Where to read a file. It has a holder, or a checkpoint and a relay.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Located {
+    /// The file, its holders and its checkpoint.
+    pub source: Source,
+    /// A worker that will read the checkpoint for the client, if the file is durable.
+    pub relay: Option<Arc<Peer>>,
+}
+
+/// Permission to write one object through one worker. A failed upload starts over with a new one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UploadTicket {
+    /// The id that the file will have.
+    pub file: FileId,
+    /// The object to write.
+    pub object: ObjectId,
+    /// The worker to send the bytes to.
+    pub worker: Arc<Peer>,
+}

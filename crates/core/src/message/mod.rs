@@ -1,0 +1,16 @@
+//! What clients and workers say to the coordinator, and what it says back. How these are encoded
+//! and carried is the business of `regrow-proto`.
+
+mod client;
+mod views;
+mod worker;
+
+pub use client::{Located, Page, Request, Response, UploadTicket};
+pub use views::{
+    CheckpointStatus, ClusterStatus, Entry, Explanation, FileInfo, JobFailure, JobInfo, JobState,
+    Lineage, LineageStage, RecipeInfo, StageInfo, Totals, WorkerStatus,
+};
+pub use worker::{
+    AttemptKey, AttemptResult, Command, Hello, Input, Outcome, Purpose, Report, Success, TaskSpec,
+    WorkerInfo,
+};

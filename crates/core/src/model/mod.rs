@@ -1,0 +1,24 @@
+//! The nouns of the design: files, recipes, stages, jobs, and the values that describe them.
+
+mod digest;
+mod error;
+mod file;
+mod ids;
+mod job;
+mod path;
+mod recipe;
+mod settings;
+mod units;
+
+pub use digest::{CHUNK_SIZE, ChunkDigests, ContentHash, Digest, Digester};
+pub use error::{Error, ErrorKind, Result};
+pub use file::{Checkpoint, Content, FileRef, Peer, Source};
+pub use ids::{
+    AttemptId, ClusterId, Epoch, FileId, Incarnation, JobId, ObjectId, RequestToken, Seed, StageId,
+    TaskId,
+};
+pub use job::{InputSource, InputSpec, JobSpec, Keep, Mapping, Naming, RecipeRef, StageSpec};
+pub use path::{FilePath, PROGRAMS_BUCKET, RUNTIME_BUCKET};
+pub use recipe::{BundleFile, Limits, Recipe, RecipeId, RecipeState};
+pub use settings::Settings;
+pub use units::{ByteCount, ByteRate, Moment};

@@ -1,0 +1,103 @@
+//! The control service: clients' calls, workers' sessions and operators' commands, over gRPC.
+
+use std::time::Duration;
+
+use regrow_core::{Command, Report, Response};
+use tonic::{
+    Code, Request, Status,
+    metadata::{Ascii, MetadataValue},
+    service::{Interceptor, interceptor::InterceptedService},
+    transport::{Channel, Endpoint},
+};
+
+use crate::{Token, WIRE_VERSION};
+
+#[allow(missing_docs, unreachable_pub, clippy::all, clippy::pedantic, clippy::restriction)]
+mod generated {
+    include!(concat!(env!("OUT_DIR"), "/regrow.Coordinator.rs"));
+}
+
+pub use generated::coordinator_server::{Coordinator, CoordinatorServer};
+
+/// The answer to a call that reached the leader.
+pub type Answer = regrow_core::Result<Response>;
+/// One message of a session, from the worker.
+pub type Reports = Vec<Report>;
+/// One message of a session, from the leader.
+pub type Commands = Vec<Command>;
+/// A connection to one coordinator. Clones share it.
+pub type CoordinatorClient = generated::coordinator_client::CoordinatorClient<Authenticated>;
+/// A channel that presents the cluster's token with every call.
+pub type Authenticated = InterceptedService<Channel, Present>;
+
+/// No message may be larger.
+pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
+
+const TOKEN_HEADER: &str = "regrow-token";
+const VERSION_HEADER: &str = "regrow-version";
+const LEADER_HEADER: &str = "regrow-leader";
+
+/// A channel to `address` (`host:port`). It connects when first used, and again after a failure.
+/// Calls on it fail within a few seconds of the peer falling silent.
+pub fn channel(address: &str, token: &Token) -> Result<Authenticated, tonic::transport::Error> {
+    let channel = Endpoint::from_shared(format!("http://{address}"))?
+        .tcp_nodelay(true)
+        .connect_timeout(Duration::from_secs(1))
+        .http2_keep_alive_interval(Duration::from_secs(1))
+        .keep_alive_timeout(Duration::from_secs(3))
+        .connect_lazy();
+    let token = token.expose().parse().expect("a token is printable");
+    Ok(InterceptedService::new(channel, Present { token }))
+}
+
+/// A client of the coordinator at `address`, over a [`channel`].
+pub fn connect(address: &str, token: &Token) -> Result<CoordinatorClient, tonic::transport::Error> {
+    let client = CoordinatorClient::new(channel(address, token)?);
+    Ok(client.max_decoding_message_size(MESSAGE_BYTES_MAX))
+}
+
+/// Adds the token and the wire version to each call.
+#[derive(Clone)]
+pub struct Present {
+    token: MetadataValue<Ascii>,
+}
+
+impl Interceptor for Present {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        request.metadata_mut().insert(TOKEN_HEADER, self.token.clone());
+        request.metadata_mut().insert(VERSION_HEADER, WIRE_VERSION.into());
+        Ok(request)
+    }
+}
+
+/// Refuses each call that lacks the token or speaks another version, before its body is read.
+#[derive(Clone)]
+pub struct Require(pub Token);
+
+impl Interceptor for Require {
+    fn call(&mut self, request: Request<()>) -> Result<Request<()>, Status> {
+        let header = |name| request.metadata().get(name);
+        if !header(TOKEN_HEADER).is_some_and(|token| self.0.admits(token.as_bytes())) {
+            return Err(Status::unauthenticated("the cluster's token is missing or wrong"));
+        }
+        if header(VERSION_HEADER) != Some(&WIRE_VERSION.into()) {
+            let why = format!("this node speaks wire version {WIRE_VERSION}; use the same regrow");
+            return Err(Status::failed_precondition(why));
+        }
+        Ok(request)
+    }
+}
+
+/// How a coordinator that cannot answer turns a call away, with the leader's address if it knows it.
+pub fn not_leader(why: &str, leader: Option<&str>) -> Status {
+    let mut status = Status::new(Code::Unavailable, why);
+    if let Some(address) = leader.and_then(|address| address.parse().ok()) {
+        status.metadata_mut().insert(LEADER_HEADER, address);
+    }
+    status
+}
+
+/// The leader's address, if `status` came from [`not_leader`] with one.
+pub fn leader_hint(status: &Status) -> Option<&str> {
+    status.metadata().get(LEADER_HEADER)?.to_str().ok()
+}

@@ -1,0 +1,20 @@
+//! Wire formats: the control service that coordinators offer, and the data protocol of workers.
+//!
+//! This is the only crate that knows how a message becomes bytes. It makes no decisions.
+
+pub mod admin;
+pub mod codec;
+pub mod control;
+pub mod data;
+mod token;
+
+pub use token::Token;
+
+/// Sent with every connection. Raise it with any change to a message, here or in the core.
+pub const WIRE_VERSION: u32 = 1;
+
+/// Names this machine, so that a client can tell which workers' Unix sockets it may reach.
+pub fn host_id() -> String {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    boot_id.map(|id| id.trim().to_owned()).unwrap_or_default()
+}

@@ -1,0 +1,1 @@
+//! Memory, data transfer, task running and checkpoint upload.
