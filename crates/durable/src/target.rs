@@ -1,0 +1,33 @@
+//! Where durable storage is, and the credentials for it.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// An S3 bucket. Whatever is left out is as the bundled [service](crate::service) has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Target {
+    /// A URL such as `https://s3.eu-west-1.amazonaws.com`. A bare `host:port` means `http`.
+    pub endpoint: String,
+    /// The bucket, which must exist.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bucket: Option<String>,
+    /// The region that requests are signed for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
+    /// The access key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub access_key: Option<String>,
+    /// A file that holds the secret key. Without one, the secret key is the cluster's token.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub secret_key_file: Option<PathBuf>,
+}
+
+impl Target {
+    /// The bundled service at `endpoint`.
+    pub fn bundled(endpoint: impl Into<String>) -> Self {
+        let endpoint = endpoint.into();
+        Self { endpoint, bucket: None, region: None, access_key: None, secret_key_file: None }
+    }
+}
