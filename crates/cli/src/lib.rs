@@ -1,1 +1,3 @@
-//! The regrow binary, and the local cluster launcher.
+//! What the `regrow` binary shares with tests and benchmarks: the launcher of local clusters.
+
+pub mod local;

@@ -1,0 +1,282 @@
+//! Starts, stops and disturbs the nodes of a local cluster.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use regrow_proto::Token;
+use rustix::process::Signal;
+
+use super::{
+    Node, Options, Role,
+    folder::{self, Folder},
+    node_config,
+    plan::Plan,
+    ports::Ports,
+    process::Process,
+    serving,
+};
+
+/// Longer than any `up` can hold the lock.
+const LOCK_PATIENCE: Duration = Duration::from_secs(600);
+/// How long a process gets to leave by itself.
+const GRACE: Duration = Duration::from_secs(3);
+/// A killed worker has to give back all its memory before it is gone.
+const KILL_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A cluster on this machine. Dropping this leaves it running; see [`super::Guard`].
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    binary: PathBuf,
+    pub(super) folder: Folder,
+    plan: Arc<Plan>,
+}
+
+impl Cluster {
+    /// Creates a cluster in `dir` whose nodes run `binary`, and returns once it serves. If `dir`
+    /// holds a cluster already, `options` are ignored and this is [`Cluster::heal`].
+    pub fn up(binary: &Path, dir: &Path, options: &Options) -> Result<Self> {
+        let folder = Folder::create(dir)?;
+        let _lock = folder.lock(LOCK_PATIENCE)?;
+        let mut ports = Ports::default();
+        let is_new = !folder.plan().exists();
+        if is_new {
+            let plan = Plan::new(options, &mut ports)?;
+            if !folder.token().exists() {
+                Token::generate().write(&folder.token()).context("cannot write the token")?;
+            }
+            File::create(folder.creating()).context("cannot write to the cluster's folder")?;
+            folder::write_toml(&folder.plan(), &plan)?;
+        }
+        let cluster = Self::open(binary, dir)?;
+        cluster.bring_up().inspect_err(|_| {
+            if is_new {
+                cluster.forget();
+            }
+        })?;
+        Ok(cluster)
+    }
+
+    /// Whether `dir` holds a cluster, running or not.
+    pub fn exists(dir: &Path) -> bool {
+        Folder(dir.to_owned()).plan().exists()
+    }
+
+    /// The cluster in `dir`, as it is. Nodes that are started through it run `binary`.
+    pub fn open(binary: &Path, dir: &Path) -> Result<Self> {
+        ensure!(Self::exists(dir), "there is no cluster in {}; check --dir", dir.display());
+        let folder = Folder::at(dir)?;
+        let plan = Arc::new(folder::read_toml(&folder.plan())?);
+        Ok(Self { binary: std::path::absolute(binary)?, folder, plan })
+    }
+
+    /// Starts whichever nodes are not running, and returns once the cluster serves and every node
+    /// that is not paused has joined. If that fails and nothing was running, nothing is left.
+    pub fn heal(&self) -> Result<()> {
+        let _lock = self.folder.lock(LOCK_PATIENCE)?;
+        self.bring_up()
+    }
+
+    /// Stops every node, paused or not, and all that they started. The folder stays.
+    pub fn down(&self) -> Result<()> {
+        let _lock = self.folder.lock(LOCK_PATIENCE)?;
+        self.stop_all()
+    }
+
+    /// Starts those of `nodes` that are not running, without waiting for them to join.
+    pub fn start(&self, nodes: &[Node]) -> Result<()> {
+        let _lock = self.folder.lock(LOCK_PATIENCE)?;
+        self.start_missing(nodes)
+    }
+
+    /// Kills `nodes` all at once with SIGKILL, and returns when they are gone.
+    pub fn kill(&self, nodes: &[Node]) -> Result<()> {
+        kill_all(&self.running(nodes))
+    }
+
+    /// [`Cluster::kill`], then [`Cluster::start`].
+    pub fn restart(&self, nodes: &[Node]) -> Result<()> {
+        self.kill(nodes)?;
+        self.start(nodes)
+    }
+
+    /// Freezes `nodes` with SIGSTOP.
+    pub fn pause(&self, nodes: &[Node]) -> Result<()> {
+        signal_all(&self.running(nodes), Signal::STOP)
+    }
+
+    /// Lets paused `nodes` carry on.
+    pub fn resume(&self, nodes: &[Node]) -> Result<()> {
+        signal_all(&self.running(nodes), Signal::CONT)
+    }
+
+    /// Every node, running or not.
+    pub fn nodes(&self) -> &[Node] {
+        &self.plan.nodes
+    }
+
+    /// The node with this name, as a list of one or none.
+    pub fn named(&self, name: &str) -> Vec<Node> {
+        self.nodes().iter().filter(|node| node.name == name).cloned().collect()
+    }
+
+    /// The workers of a rack, and its coordinator if it has one.
+    pub fn rack(&self, rack: &str) -> Vec<Node> {
+        self.nodes().iter().filter(|node| node.rack == rack).cloned().collect()
+    }
+
+    /// The nodes that play a role.
+    pub fn role(&self, role: Role) -> Vec<Node> {
+        self.nodes().iter().filter(|node| node.role == role).cloned().collect()
+    }
+
+    /// The coordinator that leads now, if one does.
+    pub fn leader(&self) -> Result<Option<Node>> {
+        serving::leader(self)
+    }
+
+    /// The node's process id, if it is running or paused.
+    pub fn pid(&self, node: &Node) -> Option<u32> {
+        self.folder.process(node).filter(Process::is_running).map(|process| process.pid)
+    }
+
+    /// The process id that the node has or last had.
+    pub fn last_pid(&self, node: &Node) -> Option<u32> {
+        self.folder.process(node).map(|process| process.pid)
+    }
+
+    /// Whether the node is frozen.
+    pub fn is_paused(&self, node: &Node) -> bool {
+        self.folder.process(node).is_some_and(|process| process.is_paused())
+    }
+
+    /// The options that the cluster was created with.
+    pub fn options(&self) -> &Options {
+        &self.plan.options
+    }
+
+    /// The cluster's folder.
+    pub fn dir(&self) -> &Path {
+        &self.folder.0
+    }
+
+    /// The node's disk. Empty or replace it while the node is down to see what happens.
+    pub fn data_dir(&self, node: &Node) -> PathBuf {
+        self.folder.data(node)
+    }
+
+    /// Where the node's output goes.
+    pub fn log_file(&self, node: &Node) -> PathBuf {
+        self.folder.log(node)
+    }
+
+    /// Where a coordinator or worker writes its trace, with [`Options::trace`].
+    pub fn trace_file(&self, node: &Node) -> PathBuf {
+        self.folder.trace(node)
+    }
+
+    /// The file for `REGROW_CONFIG`.
+    pub fn client_config_file(&self) -> PathBuf {
+        self.folder.client_config()
+    }
+
+    /// The coordinators' addresses.
+    pub fn coordinators(&self) -> Vec<String> {
+        self.plan.addresses(Role::Coordinator)
+    }
+
+    /// The token that every connection presents.
+    pub fn token(&self) -> Result<Token> {
+        Ok(Token::read(&self.folder.token())?)
+    }
+
+    fn bring_up(&self) -> Result<()> {
+        let was_down = self.running(self.nodes()).is_empty();
+        let attempt = || {
+            // Workers come last, so that hundreds of them do not slow the first election.
+            self.start_missing(&[self.role(Role::Coordinator), self.role(Role::Durable)].concat())?;
+            serving::await_coordinators(self)?;
+            self.start_missing(&self.role(Role::Worker))?;
+            serving::await_all(self)?;
+            let config = node_config::of_clients(&self.folder, &self.plan)?;
+            folder::write_toml(&self.folder.client_config(), &config)
+        };
+        let outcome = attempt();
+        if outcome.is_err() && was_down {
+            self.stop_all()?;
+        }
+        outcome
+    }
+
+    /// Undoes a creation that failed, so that the next `up` may choose other options. No client
+    /// has seen the cluster. Its logs stay.
+    fn forget(&self) {
+        let _ = fs::remove_file(self.folder.plan());
+        for node in self.nodes() {
+            let _ = fs::remove_dir_all(self.folder.data(node));
+        }
+    }
+
+    fn start_missing(&self, nodes: &[Node]) -> Result<()> {
+        for node in nodes.iter().filter(|node| self.pid(node).is_none()) {
+            let program = self.binary.display();
+            self.spawn(node).with_context(|| format!("cannot start {} ({program})", node.name))?;
+        }
+        Ok(())
+    }
+
+    fn spawn(&self, node: &Node) -> Result<()> {
+        folder::create_private(&self.folder.data(node))?;
+        let config = self.folder.of_node(node).join("config.toml");
+        fs::write(&config, node_config::of_node(&self.folder, &self.plan, node)?)?;
+        let log = File::options().create(true).append(true).open(self.folder.log(node))?;
+        let mut command = Command::new(&self.binary);
+        command.arg(node.role.to_string()).arg("--config").arg(config).current_dir("/");
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let process = Process::spawn(&mut command)?;
+        self.folder.record_process(node, &process).inspect_err(|_| {
+            // Unrecorded, it could never be stopped.
+            let _ = process.signal(Signal::KILL);
+        })
+    }
+
+    fn running(&self, nodes: &[Node]) -> Vec<Process> {
+        let processes = nodes.iter().filter_map(|node| self.folder.process(node));
+        processes.filter(Process::is_running).collect()
+    }
+
+    fn stop_all(&self) -> Result<()> {
+        let nodes = self.running(self.nodes());
+        let everything = Process::in_sessions_of(&nodes);
+        signal_all(&nodes, Signal::TERM)?;
+        signal_all(&everything, Signal::CONT)?;
+        kill_all(&survivors(nodes, GRACE))?;
+        // What a node started ends with it, after clearing up behind it.
+        kill_all(&survivors(everything, GRACE))
+    }
+}
+
+fn signal_all(processes: &[Process], signal: Signal) -> Result<()> {
+    processes.iter().try_for_each(|process| {
+        process.signal(signal).with_context(|| format!("cannot signal process {}", process.pid))
+    })
+}
+
+fn survivors(mut processes: Vec<Process>, patience: Duration) -> Vec<Process> {
+    let deadline = Instant::now() + patience;
+    processes.retain(|process| !process.exits_by(deadline));
+    processes
+}
+
+fn kill_all(processes: &[Process]) -> Result<()> {
+    signal_all(processes, Signal::KILL)?;
+    match survivors(processes.to_vec(), KILL_PATIENCE).first() {
+        None => Ok(()),
+        Some(stuck) => bail!("process {} outlives SIGKILL; is a disk hanging?", stuck.pid),
+    }
+}

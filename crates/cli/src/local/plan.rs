@@ -1,0 +1,222 @@
+//! What a local cluster consists of: the options it was created with, and its nodes.
+
+use std::{fmt, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use regrow_core::{ByteCount, ByteRate, Settings};
+use serde::{Deserialize, Serialize};
+
+use super::ports::Ports;
+
+const NODES_MAX: u64 = 1000;
+const WORKER_MEMORY_MIN: ByteCount = ByteCount::mib(8);
+/// The durable service is in no rack of workers, so that losing a rack never takes it.
+const STORAGE_RACK: &str = "storage";
+
+/// How to create a cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Options {
+    /// How many workers: `worker-0`, `worker-1`, ...
+    pub workers: u32,
+    /// How many racks the workers are dealt into: `rack-0`, `rack-1`, ...
+    pub racks: u32,
+    /// How many coordinators. `coordinator-N` is in `rack-N`, even if no worker is.
+    pub coordinators: u32,
+    /// Each worker's memory for files.
+    pub memory: ByteCount,
+    /// How many tasks each worker runs at once.
+    pub slots: u32,
+    /// What durable storage absorbs.
+    pub durable_rate: ByteRate,
+    /// The most exposure that a saved file may have.
+    #[serde(with = "humantime_serde")]
+    pub budget: Duration,
+    /// Caps a stage's width. If absent: all the cluster's slots.
+    pub budget_slots: Option<u32>,
+    /// A worker that is silent for this long is taken for lost.
+    #[serde(with = "humantime_serde")]
+    pub worker_timeout: Duration,
+    /// Host folders, beside the system's, that recipes may ask for.
+    pub runtime: Vec<PathBuf>,
+    /// Whether coordinators and workers write a [`super::Cluster::trace_file`].
+    pub trace: bool,
+    /// An S3 endpoint to use instead of the bundled durable service.
+    pub storage: Option<OutsideStorage>,
+}
+
+/// An S3 endpoint that the launcher does not run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "as in regrow_durable::Target")]
+pub struct OutsideStorage {
+    pub endpoint: String,
+    pub bucket: Option<String>,
+    pub region: Option<String>,
+    pub access_key: Option<String>,
+    pub secret_key_file: Option<PathBuf>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self::with_workers(4)
+    }
+}
+
+impl Options {
+    /// The defaults for this many workers, which share this machine's cores and at most half of
+    /// its memory.
+    pub fn with_workers(workers: u32) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let machine = rustix::system::sysinfo();
+        let share = machine.totalram * u64::from(machine.mem_unit) / 2 / u64::from(workers.max(1));
+        Self {
+            workers,
+            racks: workers.clamp(1, 4),
+            coordinators: 3,
+            memory: ByteCount::mib(share >> 20).clamp(ByteCount::mib(64), ByteCount::gib(1)),
+            slots: (cores / workers.max(1)).max(1),
+            durable_rate: ByteRate(100_000_000),
+            budget: Duration::from_secs(600),
+            budget_slots: None,
+            worker_timeout: Settings::default_worker_timeout(),
+            runtime: Vec::new(),
+            trace: false,
+            storage: None,
+        }
+    }
+
+    /// The settings that the cluster is created with.
+    pub fn settings(&self) -> Settings {
+        Settings {
+            budget: self.budget,
+            budget_slots: self.budget_slots.unwrap_or(self.workers.saturating_mul(self.slots)),
+            durable_rate: self.durable_rate,
+            worker_timeout: self.worker_timeout,
+        }
+    }
+
+    /// Says why no cluster can be created with these options, if none can.
+    pub fn check(&self) -> Result<()> {
+        let nodes = u64::from(self.workers) + u64::from(self.coordinators);
+        let nodes = nodes + u64::from(self.storage.is_none());
+        ensure!(nodes <= NODES_MAX, "that makes {nodes} nodes; one machine runs up to {NODES_MAX}");
+        ensure!(self.workers > 0, "a cluster needs at least one worker");
+        ensure!(self.racks > 0, "a cluster needs at least one rack");
+        ensure!((1..=7).contains(&self.coordinators), "a cluster has 1 to 7 coordinators");
+        ensure!(self.slots > 0, "a worker needs at least one slot");
+        ensure!(self.budget_slots != Some(0), "the budget needs at least one slot");
+        ensure!(self.memory >= WORKER_MEMORY_MIN, "a worker needs at least {WORKER_MEMORY_MIN}");
+        for folder in &self.runtime {
+            ensure!(folder.is_dir(), "the runtime folder {} does not exist", folder.display());
+        }
+        Ok(())
+    }
+
+    /// Nodes are started again later, from other working folders.
+    fn with_absolute_paths(&self) -> Result<Self> {
+        let mut options = self.clone();
+        let secret = options.storage.as_mut().and_then(|storage| storage.secret_key_file.as_mut());
+        for path in options.runtime.iter_mut().chain(secret) {
+            *path = std::path::absolute(&path)
+                .with_context(|| format!("cannot resolve {}", path.display()))?;
+        }
+        Ok(options)
+    }
+}
+
+/// What a node does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Holds the namespace, lineage and jobs.
+    Coordinator,
+    /// Holds files and runs tasks.
+    Worker,
+    /// The throttled S3 service.
+    Durable,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(match self {
+            Self::Coordinator => "coordinator",
+            Self::Worker => "worker",
+            Self::Durable => "durable",
+        })
+    }
+}
+
+/// One node of a local cluster, whether it is running or not.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    /// Unique in the cluster.
+    pub name: String,
+    /// What it does.
+    pub role: Role,
+    /// Its rack.
+    pub rack: String,
+    /// Where it listens. A worker's port is 0: it takes any, and tells the leader.
+    pub address: String,
+}
+
+/// All that is needed to start a cluster's nodes again as they were.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Plan {
+    pub(super) options: Options,
+    pub(super) nodes: Vec<Node>,
+}
+
+impl Plan {
+    pub(super) fn new(options: &Options, ports: &mut Ports) -> Result<Self> {
+        options.check()?;
+        let node = |name, role, rack, port: u16| Node {
+            name,
+            role,
+            rack,
+            address: format!("127.0.0.1:{port}"),
+        };
+        let mut nodes = Vec::new();
+        for number in 0..options.coordinators {
+            let (name, rack) = (format!("coordinator-{number}"), format!("rack-{number}"));
+            nodes.push(node(name, Role::Coordinator, rack, ports.reserve()?));
+        }
+        if options.storage.is_none() {
+            let (name, rack) = ("durable".to_owned(), STORAGE_RACK.to_owned());
+            nodes.push(node(name, Role::Durable, rack, ports.reserve()?));
+        }
+        for number in 0..options.workers {
+            let rack = format!("rack-{}", number % options.racks);
+            nodes.push(node(format!("worker-{number}"), Role::Worker, rack, 0));
+        }
+        Ok(Self { options: options.with_absolute_paths()?, nodes })
+    }
+
+    pub(super) fn addresses(&self, role: Role) -> Vec<String> {
+        let nodes = self.nodes.iter().filter(|node| node.role == role);
+        nodes.map(|node| node.address.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn no_two_coordinators_share_a_rack_even_with_fewer_racks_than_coordinators() {
+        let options = Options { racks: 2, coordinators: 5, ..Options::default() };
+        let plan = Plan::new(&options, &mut Ports::default()).unwrap();
+        let coordinators = plan.nodes.iter().filter(|node| node.role == Role::Coordinator);
+        assert_eq!(coordinators.map(|node| &node.rack).collect::<BTreeSet<_>>().len(), 5);
+    }
+
+    #[test]
+    fn a_thousand_nodes_are_allowed_and_no_more() {
+        assert!(Options::with_workers(996).check().is_ok());
+        assert!(Options::with_workers(997).check().is_err());
+        assert!(Options::with_workers(u32::MAX).check().is_err());
+    }
+}
