@@ -1,0 +1,129 @@
+//! Seccomp filters: a small builder, and the filter that every task has.
+//!
+//! The builder is our own because a pinned task installs its filter at every launch, and the
+//! kernel's cost grows with the program's length: this one spends one instruction on a call.
+
+use std::io;
+
+use libc::{sock_filter, sock_fprog};
+
+use crate::error::checked;
+
+const AUDIT_ARCH_X86_64: u32 = 0xc000_003e;
+const FIRST_X32_CALL: u32 = 0x4000_0000;
+const NUMBER_OFFSET: u32 = 0;
+const ARCHITECTURE_OFFSET: u32 = 4;
+const ARGUMENTS_OFFSET: u32 = 16;
+
+pub(crate) const ALLOW: u32 = libc::SECCOMP_RET_ALLOW;
+const NO_SUCH_CALL: u32 = libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32;
+const NOT_PERMITTED: u32 = libc::SECCOMP_RET_ERRNO | libc::EPERM as u32;
+
+/// Calls whose effects outlive a task in the launcher's namespaces, or that open up much of the
+/// kernel.
+const FORBIDDEN: &[i64] = &[
+    libc::SYS_add_key,
+    libc::SYS_bpf,
+    libc::SYS_io_uring_setup,
+    libc::SYS_ioprio_set,
+    libc::SYS_keyctl,
+    libc::SYS_mq_open,
+    libc::SYS_msgget,
+    libc::SYS_perf_event_open,
+    libc::SYS_request_key,
+    libc::SYS_semget,
+    libc::SYS_setns,
+    libc::SYS_shmget,
+    libc::SYS_syslog,
+    libc::SYS_unshare,
+    libc::SYS_userfaultfd,
+];
+/// Attributes would stay on the folders that the next task gets.
+const SET_ATTRIBUTE: &[i64] =
+    &[libc::SYS_setxattr, libc::SYS_lsetxattr, libc::SYS_fsetxattr, SYS_SETXATTRAT];
+const SYS_SETXATTRAT: i64 = 463;
+
+/// The launcher installs this on itself, once, and tasks inherit it.
+pub(super) fn for_every_task() -> Vec<sock_filter> {
+    let unsupported = libc::SECCOMP_RET_ERRNO | libc::EOPNOTSUPP as u32;
+    Filter::new()
+        .calls(FORBIDDEN, NO_SUCH_CALL)
+        .calls(SET_ATTRIBUTE, unsupported)
+        // The launcher's resource limits would pass to the next task.
+        .call_with(libc::SYS_prlimit64, 0, &[1], NOT_PERMITTED)
+        // The one kind of socket that a network namespace does not confine.
+        .call_with(libc::SYS_socket, 0, &[libc::AF_VSOCK as u32], NOT_PERMITTED)
+        .otherwise(ALLOW)
+}
+
+/// Rules, of which the first that matches decides.
+pub(crate) struct Filter(Vec<sock_filter>);
+
+impl Filter {
+    pub(crate) fn new() -> Self {
+        Self(vec![
+            load(ARCHITECTURE_OFFSET),
+            jump(libc::BPF_JEQ, AUDIT_ARCH_X86_64, 1, 0),
+            decide(libc::SECCOMP_RET_KILL_PROCESS),
+            load(NUMBER_OFFSET),
+            jump(libc::BPF_JGE, FIRST_X32_CALL, 0, 1),
+            decide(NO_SUCH_CALL),
+        ])
+    }
+
+    pub(crate) fn calls(mut self, calls: &[i64], action: u32) -> Self {
+        self.any_of(calls.iter().map(|&call| call as u32), action);
+        self
+    }
+
+    /// Matches `call` if the low half of the argument at `index` is one of `values`.
+    pub(crate) fn call_with(mut self, call: i64, index: u32, values: &[u32], action: u32) -> Self {
+        self.0.push(jump(libc::BPF_JEQ, call as u32, 0, values.len() + 3));
+        self.0.push(load(ARGUMENTS_OFFSET + 8 * index));
+        self.any_of(values.iter().copied(), action);
+        self.0.push(load(NUMBER_OFFSET));
+        self
+    }
+
+    pub(crate) fn otherwise(mut self, action: u32) -> Vec<sock_filter> {
+        self.0.push(decide(action));
+        self.0
+    }
+
+    fn any_of(&mut self, values: impl ExactSizeIterator<Item = u32>, action: u32) {
+        for (after, value) in (0..values.len()).rev().zip(values) {
+            self.0.push(jump(libc::BPF_JEQ, value, after, usize::from(after == 0)));
+        }
+        self.0.push(decide(action));
+    }
+}
+
+pub(crate) fn install(filter: &[sock_filter]) -> io::Result<()> {
+    let program = sock_fprog { len: filter.len() as u16, filter: filter.as_ptr().cast_mut() };
+    // Some kernels would otherwise slow the task down with a mitigation that it natively lacks.
+    let flags = libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+    // SAFETY: the kernel only reads the program, which outlives the call.
+    checked(unsafe {
+        libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const program)
+    })
+    .map(drop)
+}
+
+fn load(offset: u32) -> sock_filter {
+    sock_filter {
+        code: (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS) as u16,
+        jt: 0,
+        jf: 0,
+        k: offset,
+    }
+}
+
+fn jump(test: u32, value: u32, if_true: usize, if_false: usize) -> sock_filter {
+    let distance = |skipped| u8::try_from(skipped).expect("a rule has at most 255 values");
+    let code = (libc::BPF_JMP | test) as u16;
+    sock_filter { code, jt: distance(if_true), jf: distance(if_false), k: value }
+}
+
+fn decide(action: u32) -> sock_filter {
+    sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: action }
+}

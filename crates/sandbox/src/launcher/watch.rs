@@ -1,0 +1,252 @@
+//! The launcher's one place of waiting: for the task's processes, the worker's requests, and the
+//! tick at which limits are checked.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::{
+        fd::AsRawFd,
+        unix::{fs::FileExt, net::UnixStream},
+    },
+    ptr,
+    time::Duration,
+};
+
+use rustix::fs::{FallocateFlags, MemfdFlags, OFlags};
+
+use crate::{
+    Limit, Limits, Status,
+    error::checked,
+    wire::{self, Request},
+};
+
+const TICK: Duration = Duration::from_millis(20);
+const STDERR_KEPT_BYTES: u64 = 8 << 10;
+
+pub(crate) enum Event {
+    /// A process or thread, and its status from `waitpid`.
+    Child(i32, i32),
+    /// The worker wants the task stopped. Stop it, then call [`Watch::wait_for_resume`].
+    Pause,
+    Tick,
+}
+
+/// Why the launcher stops following a task.
+pub(crate) enum Halt {
+    Ended(Status),
+    Failed(io::Error),
+}
+
+impl From<io::Error> for Halt {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl From<Limit> for Halt {
+    fn from(limit: Limit) -> Self {
+        Self::Ended(Status::Limit(limit))
+    }
+}
+
+/// Watches one task.
+pub(crate) struct Watch<'socket> {
+    socket: &'socket UnixStream,
+    limits: Limits,
+    /// A file, since a pipe would make the task wait for us at moments that do not repeat.
+    stderr: File,
+    /// Moved forward by each pause.
+    started: Duration,
+    next_tick: Duration,
+    may_have_request: bool,
+}
+
+impl<'socket> Watch<'socket> {
+    pub(super) fn start(socket: &'socket UnixStream, limits: Limits) -> io::Result<Self> {
+        let stderr = File::from(rustix::fs::memfd_create("stderr", MemfdFlags::CLOEXEC)?);
+        rustix::fs::fcntl_setfl(&stderr, OFlags::APPEND)?;
+        let started = now();
+        let next_tick = started + TICK;
+        Ok(Self { socket, limits, stderr, started, next_tick, may_have_request: true })
+    }
+
+    pub(crate) fn stderr(&self) -> &File {
+        &self.stderr
+    }
+
+    pub(crate) fn run_time(&self) -> Duration {
+        now().saturating_sub(self.started)
+    }
+
+    pub(crate) fn next(&mut self) -> Result<Event, Halt> {
+        loop {
+            let now = now();
+            if now >= self.next_tick {
+                self.next_tick = now + TICK;
+                self.may_have_request = true;
+                self.check_limits()?;
+                return Ok(Event::Tick);
+            }
+            while self.may_have_request && wire::is_readable(self.socket, Duration::ZERO)? {
+                match wire::receive(self.socket)? {
+                    Request::Kill => return Err(Halt::Ended(Status::Killed)),
+                    Request::Pause => return Ok(Event::Pause),
+                    Request::Resume | Request::Run(_) => {}
+                }
+            }
+            self.may_have_request = false;
+            if let Some((child, status)) = reap(libc::WNOHANG)? {
+                return Ok(Event::Child(child, status));
+            }
+            self.may_have_request = wait_for_signal(self.next_tick - now) == libc::SIGIO;
+        }
+    }
+
+    /// The worker bounds this wait: it resumes or kills the task, or dies.
+    pub(crate) fn wait_for_resume(&mut self) -> Result<(), Halt> {
+        let paused = now();
+        let request = loop {
+            match wire::receive(self.socket)? {
+                Request::Pause | Request::Run(_) => {}
+                request => break request,
+            }
+        };
+        self.started += now() - paused;
+        if matches!(request, Request::Kill) { Err(Halt::Ended(Status::Killed)) } else { Ok(()) }
+    }
+
+    pub(super) fn stderr_tail(&self) -> io::Result<String> {
+        let size = self.stderr.metadata()?.len();
+        let mut tail = vec![0; size.min(STDERR_KEPT_BYTES) as usize];
+        self.stderr.read_exact_at(&mut tail, size.saturating_sub(STDERR_KEPT_BYTES))?;
+        Ok(String::from_utf8_lossy(&tail).into_owned())
+    }
+
+    fn check_limits(&self) -> Result<(), Halt> {
+        if self.run_time() > self.limits.time {
+            return Err(Limit::Time.into());
+        }
+        let (threads, heap_bytes) = usage()?;
+        if threads > u64::from(self.limits.processes) {
+            return Err(Limit::Processes.into());
+        }
+        if heap_bytes > self.limits.heap.0 {
+            return Err(Limit::Heap.into());
+        }
+        let unwanted = self.stderr.metadata()?.len().saturating_sub(STDERR_KEPT_BYTES);
+        if unwanted > 0 {
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            rustix::fs::fallocate(&self.stderr, punch, 0, unwanted).map_err(io::Error::from)?;
+        }
+        Ok(())
+    }
+}
+
+/// The task's threads, and the bytes of its private memory.
+fn usage() -> io::Result<(u64, u64)> {
+    let (mut threads, mut heap_bytes) = (0, 0);
+    for entry in fs::read_dir("/proc")? {
+        let process = entry?.file_name().to_str().and_then(|name| name.parse::<i32>().ok());
+        let Some(status) = process.filter(|&id| id != 1).and_then(ProcessStatus::read) else {
+            continue;
+        };
+        threads += status.number("Threads:", 10);
+        heap_bytes += (status.number("RssAnon:", 10) + status.number("VmSwap:", 10)) << 10;
+    }
+    Ok((threads, heap_bytes))
+}
+
+/// What the kernel says of a process or thread.
+pub(crate) struct ProcessStatus(String);
+
+impl ProcessStatus {
+    /// `None` if it is gone.
+    pub(crate) fn read(id: i32) -> Option<Self> {
+        let bytes = fs::read(format!("/proc/{id}/status")).ok()?;
+        Some(Self(String::from_utf8_lossy(&bytes).into_owned()))
+    }
+
+    pub(crate) fn word(&self, label: &str) -> Option<&str> {
+        self.0.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()
+    }
+
+    pub(crate) fn number(&self, label: &str, radix: u32) -> u64 {
+        self.word(label).and_then(|word| u64::from_str_radix(word, radix).ok()).unwrap_or(0)
+    }
+}
+
+/// Turns requests and children's news into signals that [`wait_for_signal`] collects.
+pub(super) fn prepare(socket: &UnixStream) -> io::Result<()> {
+    // SAFETY: these calls take plain values, and a set that outlives them.
+    unsafe {
+        checked(libc::sigprocmask(libc::SIG_SETMASK, &awaited_signals(), ptr::null_mut()))?;
+        checked(libc::fcntl(socket.as_raw_fd(), libc::F_SETOWN, libc::getpid()))?;
+        checked(libc::fcntl(socket.as_raw_fd(), libc::F_SETFL, libc::O_ASYNC)).map(drop)
+    }
+}
+
+pub(super) fn unblock_signals() -> io::Result<()> {
+    // SAFETY: the set outlives the call.
+    checked(unsafe { libc::sigprocmask(libc::SIG_UNBLOCK, &awaited_signals(), ptr::null_mut()) })
+        .map(drop)
+}
+
+fn awaited_signals() -> libc::sigset_t {
+    // SAFETY: all zeros is the empty set.
+    unsafe {
+        let mut set = std::mem::zeroed();
+        libc::sigaddset(&raw mut set, libc::SIGCHLD);
+        libc::sigaddset(&raw mut set, libc::SIGIO);
+        set
+    }
+}
+
+fn wait_for_signal(patience: Duration) -> i32 {
+    let patience = libc::timespec {
+        tv_sec: patience.as_secs() as i64,
+        tv_nsec: patience.subsec_nanos().into(),
+    };
+    // SAFETY: the set and the time outlive the call.
+    unsafe { libc::sigtimedwait(&awaited_signals(), ptr::null_mut(), &raw const patience) }
+}
+
+fn reap(flags: i32) -> io::Result<Option<(i32, i32)>> {
+    let mut status = 0;
+    // SAFETY: `status` outlives the call.
+    let child = checked(unsafe { libc::waitpid(-1, &raw mut status, flags | libc::__WALL) })?;
+    Ok((child != 0).then_some((child as i32, status)))
+}
+
+/// Signals every process of the task, and nothing else: the launcher is process 1 of a namespace
+/// that holds only them.
+pub(super) fn signal_all(signal: i32) {
+    assert!(rustix::process::getpid().is_init(), "the launcher is outside its namespace");
+    // SAFETY: takes plain values.
+    unsafe { libc::kill(-1, signal) };
+}
+
+/// Returns when no process of the task is left.
+pub(super) fn kill_all() {
+    // Signalling all walks every process of the host, so it is skipped when there is no child.
+    if reap(libc::WNOHANG).is_ok() {
+        signal_all(libc::SIGKILL);
+        while reap(0).is_ok() {}
+    }
+}
+
+pub(crate) fn status_of(wait_status: i32) -> Status {
+    if libc::WIFEXITED(wait_status) {
+        Status::Exited(libc::WEXITSTATUS(wait_status))
+    } else {
+        Status::Signalled(libc::WTERMSIG(wait_status))
+    }
+}
+
+/// Monotonic time by a real system call. `Instant` reads the time stamp counter, which a launcher
+/// of pinned tasks has turned off.
+fn now() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` outlives the call.
+    unsafe { libc::syscall(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, &raw mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
