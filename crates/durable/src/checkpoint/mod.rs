@@ -1,48 +1,48 @@
 //! Writing and reading checkpoints. Every error of storage is retryable and names the object.
-#![expect(unused_variables, reason = "only the interface is here so far")]
 
-use std::{ops::Range, sync::Arc};
+mod compression;
+mod format;
+mod link;
+mod object;
+mod pack;
+mod reader;
+mod stream;
 
-use bytes::Bytes;
-use futures::{StreamExt, stream::BoxStream};
-use regrow_core::{Checkpoint, ChunkDigests, ClusterId, Content, ErrorKind, ObjectId, Result};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use object_store::{
+    ObjectStore,
+    list::{PaginatedListOptions, PaginatedListStore},
+    path::Path,
+};
+use regrow_core::{ByteRate, Checkpoint, ClusterId, Content, Error, ObjectId, Result};
 use regrow_proto::Token;
 
+use self::link::{Cause, Link};
+pub use self::{
+    compression::Compression, pack::MemoryFile, reader::CheckpointReader, stream::StreamWriter,
+};
 use crate::Target;
 
-fn unwritten<T>() -> Result<T> {
-    Err(ErrorKind::TryAgain.because("checkpoints are not written yet"))
-}
+/// The most keys that S3 lists or deletes in one request.
+const PAGE_MAX: usize = 1000;
 
-/// Whether to compress.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Compression {
-    /// Compress when the link has been seen to be slower than the compressor.
-    #[default]
-    WhenItPays,
-    /// The link is short: compress whatever shrinks.
-    LinkIsShort,
-    /// The CPU is short.
-    Never,
-}
-
-/// A file to write. Its bytes are checked against its digests on the way.
-#[derive(Clone, Debug)]
-pub struct MemoryFile {
-    /// The whole file. `Bytes::from_owner` wraps a mapping.
-    pub bytes: Bytes,
-    /// The digests that it was committed with.
-    pub digests: Arc<ChunkDigests>,
-}
-
-/// One cluster's checkpoints. Cheap to clone. Every call has a deadline of its own.
+/// One cluster's checkpoints. Cheap to clone.
+///
+/// Callers need no timeouts. A call waits for a slow service, and fails within about 10 s of the
+/// service going silent.
 #[derive(Clone)]
-pub struct Checkpoints {}
+pub struct Checkpoints {
+    link: Arc<Link>,
+    cluster: ClusterId,
+}
 
 impl Checkpoints {
     /// Checks the settings. No connection is made until one is needed.
     pub fn connect(target: &Target, token: &Token, cluster: ClusterId) -> Result<Self> {
-        Ok(Self {})
+        let probe_key = Path::from(prefix(cluster) + "probe");
+        Ok(Self { link: Arc::new(Link::new(target, token, probe_key)?), cluster })
     }
 
     /// Writes `files` as one object, and gives a checkpoint for each, in order.
@@ -52,59 +52,76 @@ impl Checkpoints {
         files: Vec<MemoryFile>,
         compression: Compression,
     ) -> Result<Vec<Checkpoint>> {
-        unwritten()
+        let written = pack::write(self, object, files, compression).await;
+        written.map_err(|cause| self.error("write", object, cause))
     }
 
     /// Starts an object that holds one file of unknown length.
     pub fn stream(&self, object: ObjectId, compression: Compression) -> StreamWriter {
-        StreamWriter {}
+        StreamWriter::new(self.clone(), object, compression)
     }
 
     /// Reads a checkpoint's chunk digests, and verifies them against `content`.
     pub async fn open(&self, checkpoint: Checkpoint, content: Content) -> Result<CheckpointReader> {
-        unwritten()
+        let opened = CheckpointReader::open(self.clone(), checkpoint, content).await;
+        opened.map_err(|cause| self.error("read", checkpoint.object, cause))
     }
 
     /// Deletes objects. One that is not there counts as deleted.
     pub async fn delete(&self, objects: &[ObjectId]) -> Result<()> {
-        unwritten()
+        for batch in objects.chunks(PAGE_MAX) {
+            let keys: Vec<_> = batch.iter().map(|&object| Ok(self.key(object))).collect();
+            let deleted = self.link.store.delete_stream(futures::stream::iter(keys).boxed());
+            self.link.ask(deleted.try_collect::<Vec<_>>()).await.map_err(|cause| {
+                let (first, others) = (self.key(batch[0]), batch.len() - 1);
+                self.link.error(format_args!("delete {first} and {others} more"), cause)
+            })?;
+        }
+        Ok(())
     }
 
     /// The cluster's objects, a page of at most 1,000 at a time.
     pub fn list(&self) -> BoxStream<'static, Result<Vec<ObjectId>>> {
-        futures::stream::iter([unwritten()]).boxed()
+        let this = self.clone();
+        let pages = futures::stream::try_unfold(Some(None), move |next| {
+            let this = this.clone();
+            async move {
+                let Some(page_token) = next else { return Ok(None) };
+                let (objects, next_token) = this.list_page(page_token).await?;
+                Ok(Some((objects, next_token.map(Some))))
+            }
+        });
+        pages.boxed()
+    }
+
+    /// The rate at which this process's writes have lately been absorbed, once there were some.
+    pub fn link_rate(&self) -> Option<ByteRate> {
+        self.link.rate()
+    }
+
+    async fn list_page(
+        &self,
+        page_token: Option<String>,
+    ) -> Result<(Vec<ObjectId>, Option<String>)> {
+        let prefix = prefix(self.cluster);
+        let options =
+            PaginatedListOptions { page_token, max_keys: Some(PAGE_MAX), ..Default::default() };
+        let page = self.link.ask(self.link.store.list_paginated(Some(&prefix), options)).await;
+        let page = page.map_err(|cause| self.link.error(format_args!("list {prefix}"), cause))?;
+        let keys = page.result.objects.iter().map(|object| object.location.as_ref());
+        let objects = keys.filter_map(|key: &str| key.strip_prefix(&prefix)?.parse().ok());
+        Ok((objects.collect(), page.page_token))
+    }
+
+    fn key(&self, object: ObjectId) -> Path {
+        Path::from(format!("{}{object}", prefix(self.cluster)))
+    }
+
+    fn error(&self, verb: &str, object: ObjectId, cause: Cause) -> Error {
+        self.link.error(format_args!("{verb} {}", self.key(object)), cause)
     }
 }
 
-/// Writes one file in bounded memory. Dropping it aborts the object.
-pub struct StreamWriter {}
-
-impl StreamWriter {
-    /// Adds the next bytes, in pieces of any size. Waits while the link is behind.
-    pub async fn write(&mut self, bytes: Bytes) -> Result<()> {
-        unwritten()
-    }
-
-    /// Makes the file durable if `declared` is what was written, and aborts if not.
-    pub async fn finish(self, declared: Content) -> Result<(Checkpoint, ChunkDigests)> {
-        unwritten()
-    }
-}
-
-/// An open checkpoint. Cheap to clone.
-#[derive(Clone)]
-pub struct CheckpointReader {
-    digests: Arc<ChunkDigests>,
-}
-
-impl CheckpointReader {
-    /// The file's chunk digests, verified.
-    pub fn digests(&self) -> &Arc<ChunkDigests> {
-        &self.digests
-    }
-
-    /// These chunks in order, one an item, each verified. The stream ends at its first error.
-    pub fn read_chunks(&self, chunks: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
-        futures::stream::iter([unwritten()]).boxed()
-    }
+fn prefix(cluster: ClusterId) -> String {
+    format!("checkpoints/{cluster}/")
 }

@@ -1,9 +1,40 @@
 //! The bundled durable service: S3 over one folder, synced and throttled.
+//!
+//! This module owns its settings and its start.
 
-use std::{net::SocketAddr, path::PathBuf};
+mod checksums;
+mod connections;
+mod disk;
+mod download;
+mod intake;
+mod listing;
+mod operations;
+mod throttle;
+mod uploads;
 
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Instant};
+
+use anyhow::Context;
 use regrow_core::ByteRate;
+use regrow_proto::Token;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use s3s::{
+    S3Error, S3ErrorCode, S3Result,
+    auth::SimpleAuth,
+    config::{S3Config, StaticConfigProvider},
+    s3_error,
+    service::{S3Service, S3ServiceBuilder},
+};
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+
+use self::{disk::Disk, operations::Operations, throttle::Throttle, uploads::Uploads};
+
+/// The access key. The secret key is the cluster's token.
+pub const ACCESS_KEY: &str = "regrow";
+
+/// The bucket that is there from the start.
+pub const BUCKET: &str = "regrow";
 
 /// The settings of `regrow durable`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,5 +69,94 @@ fn default_rate() -> ByteRate {
 
 /// Serves until the process ends.
 pub async fn run(config: Config) -> anyhow::Result<()> {
-    anyhow::bail!("{} cannot serve: the durable service is not written yet", config.name)
+    // Each connection takes up to three descriptors, and the usual soft limit is 1,024.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let service = Service::bind(&config).await?;
+    let Config { name, rate, .. } = config;
+    tracing::info!(name, address = %service.address(), %rate, "the durable service is ready");
+    service.serve().await;
+    Ok(())
+}
+
+/// A service that has its folder and its port.
+pub struct Service {
+    listener: TcpListener,
+    address: SocketAddr,
+    s3: S3Service,
+    uploads: Arc<Uploads>,
+}
+
+impl Service {
+    /// Takes the folder, clears what a crash left in it, and listens.
+    pub async fn bind(config: &Config) -> anyhow::Result<Self> {
+        anyhow::ensure!(config.rate.0 > 0, "the durable rate must be above zero, such as 100MB/s");
+        let token = Token::read(&config.token_file)?;
+        let dir = config.dir.clone();
+        let disk = tokio::task::spawn_blocking(move || Disk::open(&dir, BUCKET))
+            .await?
+            .with_context(|| format!("cannot keep objects in {}", config.dir.display()))?;
+        let listener = connections::listen(config.listen)
+            .with_context(|| format!("cannot listen on {}", config.listen))?;
+
+        let uploads = Arc::new(Uploads::default());
+        let mut s3 = S3ServiceBuilder::new(Operations {
+            disk: Arc::new(disk),
+            uploads: uploads.clone(),
+            writers: Throttle::new(config.rate),
+            readers: Throttle::new(config.rate),
+        });
+        s3.set_auth(SimpleAuth::from_single(ACCESS_KEY, token.expose()));
+        s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(body_limits()))));
+        Ok(Self { address: listener.local_addr()?, listener, s3: s3.build(), uploads })
+    }
+
+    /// The address that was bound.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Serves until it is dropped, which closes every connection.
+    pub async fn serve(self) {
+        let expire_uploads = async {
+            loop {
+                tokio::time::sleep(uploads::IDLE_MAX / 10).await;
+                let uploads = self.uploads.clone();
+                tokio::task::spawn_blocking(move || uploads.expire(Instant::now()));
+            }
+        };
+        tokio::join!(connections::accept(self.listener, self.s3), expire_uploads);
+    }
+}
+
+/// Bounds the bodies that s3s holds in memory. It reads a form before it checks the signature.
+fn body_limits() -> S3Config {
+    let mut limits = S3Config::default();
+    limits.xml_max_body_size = 4 << 20;
+    limits.post_object_max_file_size = 1 << 20;
+    limits.form_max_field_size = 16 << 10;
+    limits.form_max_fields_size = 64 << 10;
+    limits
+}
+
+/// Runs `work` off the async threads. It runs to its end even if the client hangs up.
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> S3Result<T> + Send + 'static,
+) -> S3Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|error| s3_error!(InternalError, "{error}"))?
+}
+
+/// What a client is told when the disk fails.
+fn disk_error(error: std::io::Error) -> S3Error {
+    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+    tracing::warn!(%error, "the disk failed a request");
+    if !matches!(error.kind(), StorageFull | QuotaExceeded) {
+        return s3_error!(InternalError, "the durable service's disk failed: {error}");
+    }
+    let code = S3ErrorCode::Custom("InsufficientStorage".into());
+    let mut full = S3Error::with_message(code, "the durable service's disk is full: make room");
+    full.set_status_code(hyper::StatusCode::INSUFFICIENT_STORAGE);
+    full
 }
