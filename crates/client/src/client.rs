@@ -1,0 +1,293 @@
+//! The client, and the retry loop behind every request that it makes.
+
+use std::{sync::Arc, time::Duration};
+
+use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
+use regrow_core::{ByteCount, Error, ErrorKind, Request, RequestToken, Response, Result};
+use regrow_proto::{
+    Token,
+    admin::{AdminRequest, CoordinatorStatus},
+    control::Answer,
+};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Config, Coordinators, data::Connections};
+
+/// A change is not sent later than this after its first try, so the leader still knows its token.
+const CHANGE_RETRY_MAX: Duration = Duration::from_secs(Request::RETRY_WINDOW.as_secs() / 3);
+/// The `wait` of a request that is made again for as long as the client is patient.
+pub(crate) const LONG_POLL: Duration = Duration::from_secs(20);
+
+/// A client of one cluster. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    coordinators: Coordinators,
+    connections: Connections,
+    patience: Patience,
+    /// This machine, as workers name theirs. `None` turns local reads off.
+    pub(crate) host: Option<Arc<str>>,
+}
+
+/// How long a client goes on before it gives a retryable error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Patience {
+    /// For a leader to answer a request, or a worker to take an upload.
+    pub answer: Duration,
+    /// For a lost file to be rebuilt, or a worker to be drained.
+    pub rebuild: Duration,
+    /// For a job to end.
+    pub job: Duration,
+}
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self {
+            answer: Duration::from_secs(60),
+            rebuild: Duration::from_secs(3600),
+            job: Duration::from_secs(7 * 24 * 3600),
+        }
+    }
+}
+
+/// How far a transfer has come. `done` goes back to zero when an upload starts over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The bytes transferred.
+    pub done: ByteCount,
+    /// All the bytes, if that is known.
+    pub total: Option<ByteCount>,
+}
+
+impl Client {
+    /// A client of the coordinators at these addresses. Nothing is connected yet.
+    pub fn new(coordinators: Vec<String>, token: Token) -> Self {
+        Self {
+            coordinators: Coordinators::new(coordinators, token.clone()),
+            connections: Connections::new(token),
+            patience: Patience::default(),
+            host: Some(regrow_proto::host_id()).filter(|host| !host.is_empty()).map(Arc::from),
+        }
+    }
+
+    /// A client of the cluster that `config` describes.
+    pub fn from_config(config: &Config) -> Result<Self> {
+        Ok(Self::new(config.coordinators.clone(), config.token()?))
+    }
+
+    /// A client of the cluster that [`Config::discover`] finds.
+    pub fn discover() -> Result<Self> {
+        Self::from_config(&Config::discover()?)
+    }
+
+    /// The same client with other deadlines.
+    pub fn with_patience(self, patience: Patience) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// The same client, acting as if no worker were on its machine.
+    pub fn remote(self) -> Self {
+        Self { host: None, ..self }
+    }
+
+    /// Its deadlines.
+    pub fn patience(&self) -> Patience {
+        self.patience
+    }
+
+    /// Its coordinators.
+    pub fn coordinators(&self) -> &Coordinators {
+        &self.coordinators
+    }
+
+    /// Its connections to workers.
+    pub fn connections(&self) -> &Connections {
+        &self.connections
+    }
+
+    /// Sends a request to the leader until it gets an answer that is not retryable, or runs out of
+    /// patience. Every try is the same request, token and all.
+    pub async fn call(&self, mut request: Request) -> Result<Response> {
+        let limit = match request {
+            Request::Open { .. } | Request::Locate { .. } | Request::Drain { .. } => {
+                self.patience.rebuild
+            }
+            _ => self.answer_limit(&request),
+        };
+        let mut retry = Retry::new(limit);
+        loop {
+            let answer_limit = match wait_of(&mut request) {
+                Some(wait) => {
+                    *wait = retry.remaining().min(*wait);
+                    self.patience.answer
+                }
+                None => retry.remaining(),
+            };
+            match self.ask_within(&request, answer_limit).await? {
+                Err(error) if error.is_retryable() && !spends_ticket(&request) => {
+                    if !retry.pause().await {
+                        return Err(gave_up(&request, &retry, &error));
+                    }
+                }
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Sends a request until a leader answers it, and gives that answer even if it is retryable.
+    /// The outer error means that no leader answered, so a change may or may not have happened.
+    pub async fn ask(&self, request: &Request) -> Result<Answer> {
+        self.ask_within(request, self.answer_limit(request)).await
+    }
+
+    /// Sends an operator's command to the coordinator at `address`, retrying like [`Self::call`].
+    pub async fn admin(&self, address: &str, request: AdminRequest) -> Result<CoordinatorStatus> {
+        let mut retry = Retry::new(self.patience.answer);
+        loop {
+            match self.coordinators.admin(address, request.clone(), retry.try_limit()).await {
+                Err(error) if error.is_retryable() && retry.pause().await => {}
+                answer => return answer,
+            }
+        }
+    }
+
+    fn answer_limit(&self, request: &Request) -> Duration {
+        let limit = self.patience.answer;
+        if is_change(request) { limit.min(CHANGE_RETRY_MAX) } else { limit }
+    }
+
+    async fn ask_within(&self, request: &Request, limit: Duration) -> Result<Answer> {
+        let mut retry = Retry::new(limit);
+        loop {
+            let mut sent = request.clone();
+            let wait = wait_of(&mut sent).map_or(Duration::ZERO, |wait| *wait);
+            let call = self.coordinators.try_leader(|mut to| async move { to.call(sent).await });
+            let started = Instant::now();
+            let error = match timeout(retry.try_limit().saturating_add(wait), call).await {
+                Ok(Ok((_, answer))) => return Ok(answer.into_inner()),
+                Ok(Err(error)) if error.is_retryable() => error,
+                Ok(Err(error)) => return Err(error),
+                Err(_) => ErrorKind::TryAgain.because("the presumed leader did not answer"),
+            };
+            // Time that the first try was asked to wait is not time without a leader.
+            retry.excuse_first_try(started.elapsed().min(wait));
+            tracing::debug!(%error, "no leader answered");
+            if !retry.pause().await {
+                return Err(gave_up(request, &retry, &error));
+            }
+        }
+    }
+}
+
+/// Paces the tries of one operation, and bounds them in time.
+pub(crate) struct Retry {
+    started: Instant,
+    limit: Duration,
+    pauses: ExponentialBackoff,
+    has_paused: bool,
+}
+
+impl Retry {
+    pub(crate) fn new(limit: Duration) -> Self {
+        let pauses = ExponentialBuilder::new()
+            .with_min_delay(Duration::from_millis(2))
+            .with_max_delay(Duration::from_millis(150))
+            .with_jitter()
+            .without_max_times();
+        Self { started: Instant::now(), limit, pauses: pauses.build(), has_paused: false }
+    }
+
+    pub(crate) fn remaining(&self) -> Duration {
+        self.limit.saturating_sub(self.started.elapsed())
+    }
+
+    pub(crate) fn elapsed(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    /// Waits before another try, and says whether there may be one. The clock is read after the
+    /// wait, since the process may have been paused in it.
+    pub(crate) async fn pause(&mut self) -> bool {
+        self.has_paused = true;
+        sleep(self.pauses.next().unwrap_or_default().min(self.remaining())).await;
+        !self.remaining().is_zero()
+    }
+
+    /// How long one try may take. Even the last gets a fair chance, and a real reason if it fails.
+    fn try_limit(&self) -> Duration {
+        self.remaining().max(Duration::from_secs(1))
+    }
+
+    fn excuse_first_try(&mut self, time: Duration) {
+        if !self.has_paused {
+            self.limit = self.limit.saturating_add(time);
+        }
+    }
+}
+
+/// A token for one change.
+pub(crate) fn fresh_token() -> RequestToken {
+    RequestToken(rand::random())
+}
+
+/// The error for a response that does not go with its request.
+pub(crate) fn unexpected(response: &Response) -> Error {
+    let response = format!("{response:?}");
+    ErrorKind::Failed.because(format!(
+        "the leader gave an answer that does not fit the request ({response:.80}); use the same \
+         version of regrow everywhere"
+    ))
+}
+
+fn wait_of(request: &mut Request) -> Option<&mut Duration> {
+    match request {
+        Request::Open { wait, .. }
+        | Request::Locate { wait, .. }
+        | Request::WatchJob { wait, .. }
+        | Request::Drain { wait, .. } => Some(wait),
+        _ => None,
+    }
+}
+
+fn is_change(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Remove { .. }
+            | Request::RemovePrefix { .. }
+            | Request::CommitUpload { .. }
+            | Request::AddRecipe { .. }
+            | Request::Submit { .. }
+            | Request::CancelJob { .. }
+    )
+}
+
+/// Whether a retryable answer means that the upload's ticket is void, so that it has to start over.
+fn spends_ticket(request: &Request) -> bool {
+    matches!(request, Request::CommitUpload { .. })
+}
+
+fn gave_up(request: &Request, retry: &Retry, last: &Error) -> Error {
+    let doing = match request {
+        Request::Stat { path } | Request::Lineage { path } | Request::Explain { path } => {
+            format!("looking up {path}")
+        }
+        Request::Open { path, .. } => format!("opening {path}"),
+        Request::Locate { file, .. } => format!("finding file {file}"),
+        Request::Remove { path, .. } => format!("removing {path}"),
+        Request::RemovePrefix { prefix, .. } => format!("removing {prefix}"),
+        Request::BeginUpload { path, .. } | Request::CommitUpload { path, .. } => {
+            format!("writing {path}")
+        }
+        Request::AddRecipe { name, .. } => format!("adding recipe {name}"),
+        Request::Submit { job, .. } => format!("submitting job {:?}", job.name),
+        Request::WatchJob { job, .. } => format!("watching job {job}"),
+        Request::CancelJob { job } => format!("cancelling job {job}"),
+        Request::Drain { worker, .. } => format!("waiting for {worker} to drain"),
+        _ => "asking the leader".to_owned(),
+    };
+    let advice = match is_change(request) {
+        true => "It may or may not have happened: check before you try again",
+        false => "See `regrow status`, and try again",
+    };
+    let elapsed = retry.elapsed();
+    ErrorKind::TryAgain.because(format!("gave up {doing} after {elapsed:.0?}: {last}. {advice}"))
+}

@@ -1,0 +1,222 @@
+//! Finding the leader: by hints, by rotation, and by asking the others while a call is unanswered.
+
+use std::{
+    error::Error as _,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use regrow_core::{Error, ErrorKind, Result};
+use regrow_proto::{
+    Token,
+    admin::{AdminRequest, CoordinatorStatus},
+    control::{self, CoordinatorClient},
+};
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Code, Status};
+
+/// How often the coordinators are asked who leads while a call is unanswered.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a survey waits for a silent coordinator.
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(700);
+/// Hints add addresses, up to this many.
+const ADDRESSES_MAX: usize = 32;
+
+/// A cluster's coordinators, and which of them seems to lead. Clones share what they learn.
+#[derive(Clone)]
+pub struct Coordinators(Arc<Shared>);
+
+/// The way to one coordinator.
+#[derive(Clone)]
+pub struct Contact {
+    /// Its `host:port`.
+    pub address: Arc<str>,
+    /// A connection to it, which is made when first used.
+    pub client: CoordinatorClient,
+}
+
+struct Shared {
+    token: Token,
+    known: Mutex<Known>,
+    /// Held while a survey runs, so that any number of waiting calls cost one survey.
+    survey: tokio::sync::Mutex<Option<Survey>>,
+}
+
+struct Known {
+    /// A connection needs a runtime, which the caller of `new` may not be in yet.
+    members: Vec<(Arc<str>, OnceLock<CoordinatorClient>)>,
+    presumed: usize,
+    /// Moves on whatever the hints say, so that one stale hint cannot trap a client.
+    rotation: usize,
+}
+
+struct Survey {
+    ended: Instant,
+    /// The address asked and the name given, of each coordinator that said that it leads.
+    claims: Vec<(Arc<str>, String)>,
+}
+
+impl Coordinators {
+    /// The coordinators at `addresses` (`host:port`). Nothing is connected yet.
+    pub fn new(addresses: Vec<String>, token: Token) -> Self {
+        let members = addresses.into_iter().map(|at| (at.into(), OnceLock::new())).collect();
+        let known = Mutex::new(Known { members, presumed: 0, rotation: 0 });
+        Self(Arc::new(Shared { token, known, survey: tokio::sync::Mutex::default() }))
+    }
+
+    /// The addresses given, and any that hints have added.
+    pub fn addresses(&self) -> Vec<String> {
+        self.0.known.lock().members.iter().map(|(address, _)| address.to_string()).collect()
+    }
+
+    /// Makes one try at `call` on the presumed leader, and gives that contact with the result.
+    ///
+    /// It gives up as soon as another coordinator says that it leads. After a retryable error the
+    /// next try goes elsewhere. The caller supplies the deadline and the backoff.
+    pub async fn try_leader<T, Call: Future<Output = Result<T, Status>>>(
+        &self,
+        call: impl FnOnce(CoordinatorClient) -> Call,
+    ) -> Result<(Contact, T)> {
+        let contact = self.presumed_leader()?;
+        tokio::select! {
+            biased;
+            outcome = call(contact.client.clone()) => match outcome {
+                Ok(value) => Ok((contact, value)),
+                Err(status) => Err(self.turned_away(&contact, &status)),
+            },
+            () = self.superseded(&contact) => Err(ErrorKind::TryAgain.because(format!(
+                "the coordinator at {} did not answer, and another leads", contact.address
+            ))),
+        }
+    }
+
+    /// The coordinator to try next.
+    pub fn presumed_leader(&self) -> Result<Contact> {
+        let known = self.0.known.lock();
+        let member = known.members.get(known.presumed).map(|(address, _)| address.clone());
+        drop(known);
+        self.contact(&member.ok_or_else(|| ErrorKind::Invalid.because("no coordinator is named"))?)
+    }
+
+    /// Notes that a call or a session on `contact` ended with `status`, and gives that as an error.
+    /// The presumed leader becomes the one that it hints at, or else the next in turn.
+    pub fn turned_away(&self, contact: &Contact, status: &Status) -> Error {
+        let hint = control::leader_hint(status).filter(|hint| **hint != *contact.address);
+        let mut known = self.0.known.lock();
+        // Calls that fail together must move on by one, and not past the leader.
+        if known.members.get(known.presumed).is_some_and(|(at, _)| *at == contact.address) {
+            match hint.and_then(|hint| known.index_of(hint)) {
+                Some(index) => known.presumed = index,
+                None => known.rotate(),
+            }
+        }
+        explain(&contact.address, status)
+    }
+
+    /// Returns once a coordinator other than `contact` says that it leads, and presumes that it does.
+    /// Race it with a call or a session that a paused or cut-off leader would leave hanging.
+    pub async fn superseded(&self, contact: &Contact) {
+        loop {
+            sleep(SURVEY_INTERVAL).await;
+            let claims = self.claims().await;
+            // One coordinator may be known by two addresses.
+            let own_name = claims.iter().find(|(at, _)| *at == contact.address).map(|own| &own.1);
+            if let Some((address, _)) = claims.iter().find(|(_, name)| Some(name) != own_name) {
+                let mut known = self.0.known.lock();
+                known.presumed = known.index_of(address).unwrap_or(known.presumed);
+                return;
+            }
+        }
+    }
+
+    /// Makes one try at an operator's command to the coordinator at `address`, for at most `limit`.
+    pub async fn admin(
+        &self,
+        address: &str,
+        request: AdminRequest,
+        limit: Duration,
+    ) -> Result<CoordinatorStatus> {
+        let mut client = self.contact(address)?.client;
+        match timeout(limit, client.admin(request)).await {
+            Ok(Ok(answer)) => answer.into_inner(),
+            Ok(Err(status)) => Err(explain(address, &status)),
+            Err(_) => Err(ErrorKind::TryAgain
+                .because(format!("the coordinator at {address} did not answer in {limit:.1?}"))),
+        }
+    }
+
+    /// What each coordinator says of itself within `limit`, by its address.
+    pub async fn describe_all(&self, limit: Duration) -> Vec<(String, Result<CoordinatorStatus>)> {
+        let describe = |address: String| async move {
+            let status = self.admin(&address, AdminRequest::Describe, limit).await;
+            (address, status)
+        };
+        join_all(self.addresses().into_iter().map(describe)).await
+    }
+
+    async fn claims(&self) -> Vec<(Arc<str>, String)> {
+        let mut survey = self.0.survey.lock().await;
+        if let Some(recent) = survey.as_ref().filter(|last| last.ended.elapsed() < SURVEY_INTERVAL)
+        {
+            return recent.claims.clone();
+        }
+        let answers = self.describe_all(SURVEY_TIMEOUT).await.into_iter();
+        let claims = answers.filter_map(|(address, status)| {
+            status
+                .ok()
+                .filter(|status| status.is_leader)
+                .map(|status| (address.into(), status.name))
+        });
+        survey.insert(Survey { ended: Instant::now(), claims: claims.collect() }).claims.clone()
+    }
+
+    fn contact(&self, address: &str) -> Result<Contact> {
+        let known = self.0.known.lock();
+        let member = known.members.iter().find(|(at, _)| **at == *address);
+        if let Some((address, client)) = member.and_then(|(at, slot)| Some((at, slot.get()?))) {
+            return Ok(Contact { address: address.clone(), client: client.clone() });
+        }
+        let client = control::connect(address, &self.0.token).map_err(|_| {
+            ErrorKind::Invalid.because(format!("{address:?} is not an address like host:port"))
+        })?;
+        if let Some((_, slot)) = member {
+            slot.get_or_init(|| client.clone());
+        }
+        Ok(Contact { address: address.into(), client })
+    }
+}
+
+impl Known {
+    fn index_of(&mut self, address: &str) -> Option<usize> {
+        let index = self.members.iter().position(|(at, _)| **at == *address);
+        let is_address = || address.parse::<tonic::transport::Uri>().is_ok();
+        if index.is_none() && self.members.len() < ADDRESSES_MAX && is_address() {
+            self.members.push((address.into(), OnceLock::new()));
+            return Some(self.members.len() - 1);
+        }
+        index
+    }
+
+    fn rotate(&mut self) {
+        self.rotation = (self.rotation + 1) % self.members.len();
+        if self.rotation == self.presumed {
+            self.rotation = (self.rotation + 1) % self.members.len();
+        }
+        self.presumed = self.rotation;
+    }
+}
+
+fn explain(address: &str, status: &Status) -> Error {
+    // A transport error's own text is "transport error". What happened is at the end of its chain.
+    let cause = std::iter::successors(status.source(), |&error| error.source()).last();
+    let why = cause.map_or_else(|| status.message().to_owned(), ToString::to_string);
+    let (kind, advice) = match status.code() {
+        Code::Unauthenticated => (ErrorKind::Unauthorized, "; check `token_file`"),
+        Code::InvalidArgument | Code::OutOfRange => (ErrorKind::Invalid, ""),
+        Code::FailedPrecondition => (ErrorKind::Failed, ""),
+        _ => (ErrorKind::TryAgain, ""),
+    };
+    kind.because(format!("the coordinator at {address}: {why}{advice}"))
+}

@@ -1,0 +1,13 @@
+//! The caller's side of the data protocol: pooled connections, and verified transfers with one peer.
+//!
+//! Nothing here chooses a peer or tries another. An error that is the peer's fault is retryable and
+//! names the peer.
+
+mod chunks;
+mod connection;
+mod mapping;
+mod upload;
+
+pub use chunks::{Chunk, Chunks, Read};
+pub use connection::Connections;
+pub use upload::Upload;
