@@ -71,7 +71,7 @@ impl Client {
         let mut retry = None;
         let mut tries = 0;
         loop {
-            let ticket = self.begin_upload(&put).await?;
+            let ticket = self.begin_upload(put.path, put.size).await?;
             let error = match self.send(&mut put, &ticket, &mut progress).await {
                 // Without an answer the file may be saved, and starting over would find it there.
                 Ok(commit) => match self.ask(&commit).await? {
@@ -97,12 +97,9 @@ impl Client {
         }
     }
 
-    async fn begin_upload(&self, put: &Put<'_>) -> Result<UploadTicket> {
+    async fn begin_upload(&self, path: &FilePath, size: Option<ByteCount>) -> Result<UploadTicket> {
         let host = self.host.as_deref().unwrap_or_default().to_owned();
-        match self
-            .call(Request::BeginUpload { path: put.path.clone(), size: put.size, host })
-            .await?
-        {
+        match self.call(Request::BeginUpload { path: path.clone(), size, host }).await? {
             Response::Upload(ticket) => Ok(ticket),
             other => Err(unexpected(&other)),
         }
