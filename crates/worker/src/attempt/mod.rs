@@ -1,0 +1,162 @@
+//! An attempt from its arrival to its result: memory, then inputs and program, then a slot.
+//!
+//! Only the last step needs a slot, so the next attempt gets ready while the current one runs.
+
+mod command;
+mod execute;
+mod programs;
+mod slots;
+mod trace;
+mod watch;
+mod workspace;
+
+use std::{
+    fmt::Display,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use regrow_core::{AttemptResult, Outcome, TaskSpec};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::sync::CancellationToken;
+
+use self::{
+    execute::{Ready, Slot},
+    programs::Programs,
+    slots::{Slots, Turn},
+    trace::{Timings, Trace},
+    watch::Claim,
+};
+use crate::{
+    Config,
+    fetch::Needs,
+    memory::{FileCopy, Ticket},
+    worker::Worker,
+};
+
+/// For the leader to make room for an attempt that has not started.
+const ADMISSION_PATIENCE: Duration = Duration::from_secs(10);
+/// Far more attempts than a leader has reason to send ahead.
+const WAITING_MAX: usize = 1024;
+
+/// What all attempts share.
+pub(crate) struct Attempts {
+    slots: Slots,
+    idle_slots: Mutex<Vec<Slot>>,
+    programs: Programs,
+    trace: Option<Trace>,
+}
+
+impl Attempts {
+    pub(crate) fn new(config: &Config) -> anyhow::Result<Self> {
+        let open = |path| Trace::open(path).with_context(|| format!("cannot open {path:?}"));
+        Ok(Self {
+            slots: Slots::new(config.slots),
+            idle_slots: Mutex::default(),
+            programs: Programs::new(config.dir.join("programs"))?,
+            trace: config.trace_file.as_deref().map(open).transpose()?,
+        })
+    }
+}
+
+/// Takes an attempt's places in line and holds on to its local inputs before it returns, so that
+/// later commands can neither overtake it nor drop those inputs from under it.
+pub(crate) fn start(worker: &Arc<Worker>, spec: TaskSpec) {
+    let Some(settled) = worker.holdings.begin(spec.attempt) else { return };
+    let slots = worker.config.slots as usize;
+    if slots == 0 || worker.holdings.attempts_running() > slots + WAITING_MAX {
+        let outcome = aborted("the worker has no slot for it");
+        return worker
+            .holdings
+            .finish(AttemptResult { attempt: spec.attempt, outcome }, Vec::new());
+    }
+    let needs = Needs::gather(worker, spec.inputs.iter().flatten());
+    let (ticket, turn) = (worker.room.ticket(), worker.attempts.slots.next_turn());
+    let (spec, arrived) = (Arc::new(spec), Instant::now());
+    let attempt = Attempt { worker: worker.clone(), spec, settled, arrived };
+    worker.data.spawn(attempt.run(needs, ticket, turn));
+}
+
+struct Attempt {
+    worker: Arc<Worker>,
+    spec: Arc<TaskSpec>,
+    settled: CancellationToken,
+    arrived: Instant,
+}
+
+impl Attempt {
+    async fn run(self, needs: Needs, ticket: Ticket, turn: Turn) {
+        let prepared = self.settled.run_until_cancelled(self.prepare(needs, ticket, turn)).await;
+        let (mut ready, permit) = match prepared {
+            Some(Ok(prepared)) => prepared,
+            Some(Err(outcome)) => return self.finish(outcome, Vec::new(), Timings::default()),
+            None => return,
+        };
+        let this = Arc::new(self);
+        let attempt = this.clone();
+        let blocking = tokio::task::spawn_blocking(move || {
+            let result = ready.execute(permit);
+            let timings = ready.timings;
+            // The leader counts on the reservation being over when it hears the result.
+            drop(ready);
+            match result {
+                Ok((success, copies)) => {
+                    attempt.finish(Outcome::Succeeded(success), copies, timings)
+                }
+                Err(outcome) => attempt.finish(outcome, Vec::new(), timings),
+            }
+        });
+        if let Err(error) = blocking.await {
+            this.finish(aborted(error), Vec::new(), Timings::default());
+        }
+    }
+
+    async fn prepare(
+        &self,
+        needs: Needs,
+        ticket: Ticket,
+        turn: Turn,
+    ) -> Result<(Ready, OwnedSemaphorePermit), Outcome> {
+        let Self { worker, spec, .. } = self;
+        let (memory, inputs_size) = (worker.room.memory, needs.footprint());
+        if inputs_size > memory {
+            let why = format!("its inputs take {inputs_size}, and the worker has only {memory}");
+            return Err(aborted(why));
+        }
+        let ceiling = memory.saturating_sub(inputs_size);
+        let estimate = spec.output_estimate.min(ceiling);
+        let reserved = ticket.reserve(ADMISSION_PATIENCE, || estimate + needs.absent()).await;
+        let mut for_inputs = reserved.map_err(aborted)?;
+        let claim = Claim { reservation: for_inputs.split(estimate), estimate, ceiling };
+
+        let fetching = Instant::now();
+        let ((), program) = tokio::try_join!(
+            needs.fetch(worker, for_inputs),
+            worker.attempts.programs.get(&worker.client, &spec.recipe.bundle),
+        )?;
+        let fetching = fetching.elapsed();
+
+        let permit = turn.wait().await;
+        let timings = Timings { waiting: self.arrived.elapsed(), fetching, ..Timings::default() };
+        let (worker, spec, settled) = (worker.clone(), spec.clone(), self.settled.clone());
+        Ok((Ready { worker, spec, settled, claim, inputs: needs, program, timings }, permit))
+    }
+
+    fn finish(&self, outcome: Outcome, outputs: Vec<Arc<FileCopy>>, timings: Timings) {
+        let Self { worker, spec, .. } = self;
+        // Traced first, so that no run that the leader has heard of is missing from the trace.
+        if let Some(trace) = &worker.attempts.trace {
+            trace.record(&worker.config.name, spec, &outcome, timings);
+        }
+        if !matches!(outcome, Outcome::Succeeded(_)) {
+            tracing::info!(task = %spec.attempt.task, ?outcome, "an attempt did not succeed");
+        }
+        worker.holdings.finish(AttemptResult { attempt: spec.attempt, outcome }, outputs);
+    }
+}
+
+fn aborted(why: impl Display) -> Outcome {
+    Outcome::Aborted { why: why.to_string() }
+}

@@ -1,0 +1,147 @@
+//! All that the leader must know of this worker: its kept copies, attempts and unsettled results.
+//!
+//! Each change and its report happen under one lock, and so does the start of a session. A copy or
+//! a result is therefore either in a session's opening reports or in a later one, never between.
+
+use std::{
+    collections::{BTreeMap, HashMap, hash_map::Entry},
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use regrow_core::{
+    AttemptId, AttemptKey, AttemptResult, ClusterId, FileRef, Hello, Outcome, Report, WorkerInfo,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    memory::FileCopy,
+    outbox::{Outbox, SessionOutbox},
+};
+
+const INVENTORY_PAGE_FILES: usize = 1024;
+
+/// What the worker holds and does, as the leader sees it.
+pub(crate) struct Holdings {
+    outbox: Arc<Outbox>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    cluster: Option<ClusterId>,
+    copies: HashMap<FileRef, Arc<FileCopy>>,
+    running: BTreeMap<AttemptId, (AttemptKey, CancellationToken)>,
+    finished: BTreeMap<AttemptId, AttemptResult>,
+}
+
+impl Holdings {
+    pub(crate) fn new(outbox: Arc<Outbox>) -> Self {
+        Self { outbox, state: Mutex::default() }
+    }
+
+    /// Sends the inventory and all later reports to `session`, and gives the hello that goes first.
+    pub(crate) fn open_session(&self, worker: WorkerInfo, session: &SessionOutbox) -> Hello {
+        let mut state = self.state.lock();
+        let State { cluster, copies, running, finished } = &mut *state;
+        // A success tells the leader that its outputs are here. Some may have been dropped since.
+        finished.retain(|_, result| outputs_of(result).all(|file| copies.contains_key(&file)));
+        let mut files = copies.keys().copied().peekable();
+        while files.peek().is_some() {
+            let page = files.by_ref().take(INVENTORY_PAGE_FILES).collect();
+            let _ = session.send(Report::Gained(page));
+        }
+        let _ = session.send(Report::InventoryDone);
+        self.outbox.redirect(session.clone());
+        Hello {
+            worker,
+            cluster: *cluster,
+            running: running.values().map(|(attempt, _)| *attempt).collect(),
+            finished: finished.values().cloned().collect(),
+        }
+    }
+
+    pub(crate) fn close_session(&self) {
+        self.outbox.close();
+    }
+
+    /// The cluster that last welcomed the worker.
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.state.lock().cluster
+    }
+
+    /// Ends every attempt and drops every copy, to start afresh as a member of `cluster`.
+    pub(crate) fn reset(&self, cluster: Option<ClusterId>) {
+        let old = std::mem::replace(&mut *self.state.lock(), State { cluster, ..State::default() });
+        old.running.values().for_each(|(_, settled)| settled.cancel());
+    }
+
+    pub(crate) fn copy(&self, file: &FileRef) -> Option<Arc<FileCopy>> {
+        self.state.lock().copies.get(file).cloned()
+    }
+
+    /// Keeps and reports a copy that was made for `cluster`, unless one is kept already.
+    pub(crate) fn keep(&self, cluster: ClusterId, file: FileRef, copy: &Arc<FileCopy>) {
+        let mut state = self.state.lock();
+        if state.cluster == Some(cluster)
+            && let Entry::Vacant(place) = state.copies.entry(file)
+        {
+            place.insert(copy.clone());
+            self.outbox.send(Report::Gained(vec![file]));
+        }
+    }
+
+    pub(crate) fn drop_copies(&self, files: &[FileRef]) {
+        let mut state = self.state.lock();
+        for file in files {
+            state.copies.remove(file);
+        }
+    }
+
+    pub(crate) fn attempts_running(&self) -> usize {
+        self.state.lock().running.len()
+    }
+
+    /// Records a new attempt, and gives what tells it to end. `None` if it is already known.
+    pub(crate) fn begin(&self, attempt: AttemptKey) -> Option<CancellationToken> {
+        let mut state = self.state.lock();
+        if state.running.contains_key(&attempt.id) || state.finished.contains_key(&attempt.id) {
+            return None;
+        }
+        let settled = CancellationToken::new();
+        state.running.insert(attempt.id, (attempt, settled.clone()));
+        Some(settled)
+    }
+
+    /// Keeps an attempt's outputs and reports its result, unless it was settled first.
+    pub(crate) fn finish(&self, result: AttemptResult, outputs: Vec<Arc<FileCopy>>) {
+        let mut state = self.state.lock();
+        if state.running.remove(&result.attempt.id).is_none() {
+            return;
+        }
+        for (file, copy) in outputs_of(&result).zip(outputs) {
+            state.copies.entry(file).or_insert(copy);
+        }
+        state.finished.insert(result.attempt.id, result.clone());
+        self.outbox.send(Report::Finished(Box::new(result)));
+    }
+
+    pub(crate) fn settle(&self, attempts: &[AttemptId]) {
+        let mut state = self.state.lock();
+        for attempt in attempts {
+            state.finished.remove(attempt);
+            if let Some((_, settled)) = state.running.remove(attempt) {
+                settled.cancel();
+            }
+        }
+    }
+}
+
+fn outputs_of(result: &AttemptResult) -> impl Iterator<Item = FileRef> {
+    let contents = match &result.outcome {
+        Outcome::Succeeded(success) => &success.outputs[..],
+        _ => &[],
+    };
+    let task = result.attempt.task;
+    contents.iter().zip(0..).map(move |(&content, at)| FileRef { id: task.output(at), content })
+}

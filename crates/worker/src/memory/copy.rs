@@ -1,0 +1,90 @@
+//! Files in memory: drafts, which nobody can see, and the verified copies that they become.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, Read},
+    os::unix::fs::{MetadataExt, PermissionsExt},
+    path::Path,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use memmap2::Mmap;
+use regrow_core::{ByteCount, CHUNK_SIZE, ChunkDigests, Digest};
+use rustix::fs::FallocateFlags;
+
+use super::{Entry, Tmpfs, allocated};
+
+/// Every copy has this mode, so that a task cannot tell a fetched input from one made here.
+const COPY_MODE: u32 = 0o444;
+/// A smaller file is cheaper to read than to map.
+const MAPPED_SIZE_MIN: ByteCount = ByteCount::kib(64);
+
+/// A whole file whose bytes have these digests. Its memory is freed when its last user is done.
+pub(crate) struct FileCopy {
+    entry: Entry,
+    pub(crate) digests: Arc<ChunkDigests>,
+}
+
+impl FileCopy {
+    /// Opens the file through the read-only mount.
+    pub(crate) fn open(&self) -> io::Result<File> {
+        File::open(self.entry.read_only_path())
+    }
+
+    /// Gives the file another name in the tmpfs.
+    pub(crate) fn link(&self, path: &Path) -> io::Result<()> {
+        fs::hard_link(self.entry.path(), path)
+    }
+
+    pub(crate) fn bytes(&self) -> io::Result<Bytes> {
+        if self.digests.size < MAPPED_SIZE_MIN {
+            return fs::read(self.entry.read_only_path()).map(Bytes::from);
+        }
+        // SAFETY: a copy is never written or truncated.
+        unsafe { Mmap::map(&self.open()?) }.map(Bytes::from_owner)
+    }
+}
+
+/// A file that is still being written or checked. Dropping it leaves nothing.
+pub(crate) struct Draft {
+    entry: Entry,
+    pub(crate) file: File,
+}
+
+impl Draft {
+    pub(crate) fn create(tmpfs: &Arc<Tmpfs>) -> io::Result<Self> {
+        let entry = tmpfs.new_entry();
+        Ok(Self { file: File::create_new(entry.path())?, entry })
+    }
+
+    /// Takes over a regular file that no process is writing any more. Holes are filled, since a
+    /// reader that mapped one would take memory that nobody had reserved.
+    pub(crate) fn adopt(entry: Entry) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(entry.path())?;
+        let found = file.metadata()?;
+        if allocated(&found).0 < found.size() {
+            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, found.size())?;
+        }
+        Ok(Self { entry, file })
+    }
+
+    /// Digests an adopted file. It is read and not mapped, since programs that append in small
+    /// writes leave small pages, which are slower to map than to copy.
+    pub(crate) fn digest(&mut self, chunk: &mut [u8]) -> io::Result<ChunkDigests> {
+        let size = self.file.metadata()?.size();
+        let mut chunks = Vec::new();
+        for offset in (0..size).step_by(CHUNK_SIZE) {
+            let chunk = &mut chunk[..(size - offset).min(CHUNK_SIZE as u64) as usize];
+            self.file.read_exact(chunk)?;
+            chunks.push(Digest::of_chunk(chunk));
+        }
+        Ok(ChunkDigests { size: ByteCount(size), chunks })
+    }
+
+    /// The caller vouches that the draft's bytes have these digests.
+    pub(crate) fn seal(self, digests: Arc<ChunkDigests>) -> io::Result<Arc<FileCopy>> {
+        self.file.set_permissions(Permissions::from_mode(COPY_MODE))?;
+        Ok(Arc::new(FileCopy { entry: self.entry, digests }))
+    }
+}

@@ -1,0 +1,12 @@
+//! The memory tier: a private tmpfs, the files in it, and who may use how much of it.
+
+mod copy;
+mod janitor;
+mod mount;
+mod room;
+mod tmpfs;
+
+pub(crate) use copy::{Draft, FileCopy};
+pub(crate) use mount::Mounts;
+pub(crate) use room::{Reservation, Room, Ticket};
+pub(crate) use tmpfs::{Entry, Tmpfs, allocated, footprint, remove};

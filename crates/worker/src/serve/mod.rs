@@ -1,0 +1,131 @@
+//! The worker's side of the data protocol: accepting connections and reading their requests.
+
+mod put;
+mod read;
+mod socket;
+
+use std::{io, sync::Arc, time::Duration};
+
+use regrow_core::{ErrorKind, Result};
+use regrow_proto::{
+    WIRE_VERSION,
+    data::{DataReply, DataRequest, Greeting, REQUEST_BYTES_MAX, read_frame, write_frame},
+};
+use tokio::{
+    io::{AsyncWriteExt, BufReader},
+    sync::{Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
+
+use self::socket::{Listener, Socket};
+use crate::worker::Worker;
+
+/// For each listener. More callers wait in the kernel's queue.
+const CONNECTIONS_MAX: usize = 4096;
+/// Uploads and relays each hold buffers for durable storage, so fewer of them run at once.
+const STREAMS_MAX: usize = 32;
+const GREETING_DEADLINE: Duration = Duration::from_secs(5);
+/// For how long a caller may keep a connection that it does not use.
+const IDLE_DEADLINE: Duration = Duration::from_secs(120);
+/// For how long a caller may neither send nor take bytes in the middle of a request. It is long,
+/// because the caller may be one end of a shell pipeline.
+const STALL_DEADLINE: Duration = Duration::from_secs(600);
+const STREAM_PATIENCE: Duration = Duration::from_secs(20);
+const LINGER: Duration = Duration::from_secs(2);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const REQUEST_BUFFER_BYTES: usize = 256;
+
+/// Answers callers, on any number of listeners.
+pub(crate) struct Server {
+    worker: Arc<Worker>,
+    streams: Semaphore,
+}
+
+/// One caller.
+struct Connection<S>(BufReader<S>);
+
+impl Server {
+    pub(crate) fn new(worker: Arc<Worker>) -> Arc<Self> {
+        Arc::new(Self { worker, streams: Semaphore::new(STREAMS_MAX) })
+    }
+
+    /// Serves each connection to `listener`, for ever.
+    pub(crate) async fn listen(self: Arc<Self>, listener: impl Listener) {
+        let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let socket = match listener.next_caller().await {
+                Ok(socket) => socket,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_INTERVAL).await;
+                    continue;
+                }
+            };
+            let server = self.clone();
+            tokio::spawn(async move {
+                let mut caller = Connection(BufReader::with_capacity(REQUEST_BUFFER_BYTES, socket));
+                if let Err(error) = server.converse(&mut caller).await {
+                    tracing::trace!(%error, "a data connection ended");
+                }
+                drop(place);
+            });
+        }
+    }
+
+    async fn converse<S: Socket>(&self, caller: &mut Connection<S>) -> io::Result<()> {
+        let greeting = timeout(GREETING_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX));
+        if let Err(error) = self.check(&greeting.await??) {
+            return caller.turn_away(error).await;
+        }
+        loop {
+            match timeout(IDLE_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX)).await?? {
+                DataRequest::Read { file, chunks, with_digests, checkpoint } => {
+                    self.read(caller, file, chunks, with_digests, checkpoint).await?;
+                }
+                DataRequest::Map(file) => self.map(caller, file).await?,
+                DataRequest::Put { file, object, keep } => {
+                    // Boxed, so that an idle connection is not as large as an upload.
+                    match Box::pin(self.put(caller, file, object, keep)).await {
+                        Ok(stored) => caller.reply(Ok(stored)).await?,
+                        Err(error) => return caller.turn_away(error).await,
+                    }
+                }
+            }
+        }
+    }
+
+    fn check(&self, greeting: &Greeting) -> Result<()> {
+        if !self.worker.token.admits(greeting.token.expose().as_bytes()) {
+            return Err(ErrorKind::Unauthorized.because("the cluster's token is wrong"));
+        }
+        if greeting.version != WIRE_VERSION {
+            let why =
+                format!("this worker speaks wire version {WIRE_VERSION}; use the same regrow");
+            return Err(ErrorKind::Invalid.because(why));
+        }
+        Ok(())
+    }
+
+    async fn stream_place(&self) -> Result<SemaphorePermit<'_>> {
+        let place = timeout(STREAM_PATIENCE, self.streams.acquire()).await;
+        place.ok().and_then(Result::ok).ok_or_else(|| {
+            let name = &self.worker.config.name;
+            let why = format!("worker {name} is busy with durable storage; try again");
+            ErrorKind::TryAgain.because(why)
+        })
+    }
+}
+
+impl<S: Socket> Connection<S> {
+    async fn reply(&mut self, reply: Result<DataReply>) -> io::Result<()> {
+        timeout(STALL_DEADLINE, write_frame(&mut self.0, &reply)).await?
+    }
+
+    /// Sends an error and ends the connection. What the caller still sends is read for a moment,
+    /// because closing with unread bytes resets the connection and may lose the error.
+    async fn turn_away(&mut self, error: regrow_core::Error) -> io::Result<()> {
+        self.reply(Err(error)).await?;
+        self.0.shutdown().await?;
+        timeout(LINGER, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await?.map(drop)
+    }
+}

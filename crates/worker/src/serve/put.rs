@@ -1,0 +1,73 @@
+//! Streams a client's file to durable storage, and keeps a copy if that is easy.
+
+use std::{io, io::Write, sync::Arc};
+
+use bytes::{BufMut, Bytes};
+use regrow_core::{ByteCount, ErrorKind, FileId, FileRef, ObjectId, Result};
+use regrow_durable::Compression;
+use regrow_proto::data::{DataReply, PIECE_BYTES_MAX, REQUEST_BYTES_MAX, read_frame};
+use tokio::{io::AsyncReadExt, time::timeout};
+
+use super::{Connection, STALL_DEADLINE, Server, Socket};
+use crate::memory::{Draft, footprint};
+
+impl Server {
+    /// Any failure drops the writer and the draft, which leaves nothing behind.
+    pub(super) async fn put<S: Socket>(
+        &self,
+        caller: &mut Connection<S>,
+        id: FileId,
+        object: ObjectId,
+        keep: bool,
+    ) -> Result<DataReply> {
+        let broken = |error: io::Error| {
+            let kind = match error.kind() {
+                io::ErrorKind::InvalidData => ErrorKind::Invalid,
+                _ => ErrorKind::TryAgain,
+            };
+            kind.because(format!("the upload of file {id} broke off: {error}"))
+        };
+        let _place = self.stream_place().await?;
+        let (cluster, checkpoints) = self.worker.checkpoints()?;
+        let mut writer = checkpoints.stream(object, Compression::WhenItPays);
+        let mut draft = keep.then(|| Draft::create(&self.worker.tmpfs).ok()).flatten();
+        while let Some(piece) = within_deadline(caller.next_piece()).await.map_err(broken)? {
+            draft = draft.and_then(|draft| self.append_if_easy(draft, &piece));
+            writer.write(piece).await?;
+        }
+        let declared = within_deadline(read_frame(&mut caller.0, REQUEST_BYTES_MAX));
+        let content = declared.await.map_err(broken)?;
+        let (checkpoint, digests) = writer.finish(content).await?;
+        if let Some(copy) = draft.and_then(|draft| draft.seal(Arc::new(digests)).ok()) {
+            self.worker.holdings.keep(cluster, FileRef { id, content }, &copy);
+        }
+        Ok(DataReply::Stored(content, checkpoint))
+    }
+
+    fn append_if_easy(&self, mut draft: Draft, piece: &[u8]) -> Option<Draft> {
+        let _room = self.worker.room.reserve_if_easy(footprint(ByteCount(piece.len() as u64)))?;
+        draft.file.write_all(piece).ok()?;
+        Some(draft)
+    }
+}
+
+impl<S: Socket> Connection<S> {
+    async fn next_piece(&mut self) -> io::Result<Option<Bytes>> {
+        let length = self.0.read_u32().await? as usize;
+        if length > PIECE_BYTES_MAX {
+            let why = format!("a piece of {length} bytes is over the limit of {PIECE_BYTES_MAX}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, why));
+        }
+        let mut piece = Vec::with_capacity(length).limit(length);
+        while piece.has_remaining_mut() {
+            if self.0.read_buf(&mut piece).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok((length > 0).then(|| piece.into_inner().into()))
+    }
+}
+
+async fn within_deadline<T>(step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    timeout(STALL_DEADLINE, step).await?
+}

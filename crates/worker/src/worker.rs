@@ -1,0 +1,88 @@
+//! The parts of one worker, which all its threads share.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use regrow_client::Client;
+use regrow_core::{ClusterId, ErrorKind, Incarnation, Peer, Result, WorkerInfo};
+use regrow_durable::Checkpoints;
+use regrow_proto::Token;
+use tokio::runtime::Handle;
+
+use crate::{
+    Config,
+    attempt::Attempts,
+    fetch::Fetches,
+    holdings::Holdings,
+    memory::{Room, Tmpfs},
+    outbox::Outbox,
+};
+
+/// One life of a worker.
+pub(crate) struct Worker {
+    pub(crate) config: Config,
+    pub(crate) token: Token,
+    pub(crate) info: WorkerInfo,
+    /// The data threads.
+    pub(crate) data: Handle,
+    pub(crate) tmpfs: Arc<Tmpfs>,
+    pub(crate) room: Arc<Room>,
+    pub(crate) holdings: Holdings,
+    pub(crate) attempts: Attempts,
+    pub(crate) fetches: Fetches,
+    /// For programs, and for its connections to peers.
+    pub(crate) client: Client,
+    checkpoints: Mutex<Option<(ClusterId, Checkpoints)>>,
+}
+
+impl Worker {
+    pub(crate) fn new(
+        config: Config,
+        token: Token,
+        peer: Peer,
+        tmpfs: Arc<Tmpfs>,
+        data: Handle,
+    ) -> anyhow::Result<Arc<Self>> {
+        let outbox = Arc::new(Outbox::default());
+        let info = WorkerInfo {
+            peer: Arc::new(peer),
+            incarnation: Incarnation(rand::random()),
+            rack: config.rack.clone(),
+            pid: std::process::id(),
+            dir: config.dir.display().to_string(),
+            memory: config.memory,
+            slots: config.slots,
+            warnings: Vec::new(),
+        };
+        Ok(Arc::new(Self {
+            info,
+            data,
+            room: Room::new(config.memory, tmpfs.clone(), outbox.clone()),
+            tmpfs,
+            holdings: Holdings::new(outbox),
+            attempts: Attempts::new(&config)?,
+            fetches: Fetches::new(),
+            client: Client::new(config.coordinators.clone(), token.clone()),
+            checkpoints: Mutex::default(),
+            config,
+            token,
+        }))
+    }
+
+    /// The worker's cluster and its checkpoints. Nothing is set up until they are first needed.
+    pub(crate) fn checkpoints(&self) -> Result<(ClusterId, Checkpoints)> {
+        let cluster = self.holdings.cluster().ok_or_else(|| {
+            let why =
+                format!("worker {} has not joined a cluster yet; try again", self.config.name);
+            ErrorKind::TryAgain.because(why)
+        })?;
+        let mut known = self.checkpoints.lock();
+        match &*known {
+            Some(current) if current.0 == cluster => Ok(current.clone()),
+            _ => {
+                let checkpoints = Checkpoints::connect(&self.config.durable, &self.token, cluster)?;
+                Ok(known.insert((cluster, checkpoints)).clone())
+            }
+        }
+    }
+}
