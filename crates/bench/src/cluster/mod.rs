@@ -1,0 +1,142 @@
+//! Runs a workload on a fresh local regrow cluster, with or without a fault, and times it.
+
+mod jobs;
+mod testbed;
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use regrow::local::Options;
+use regrow_core::{ByteCount, Totals};
+
+pub(crate) use testbed::Testbed;
+
+use crate::{machine::CpuTime, outcome::Outcome, workload::Plan};
+
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+
+/// What goes wrong during a run.
+#[derive(Clone, Copy)]
+pub(crate) enum Fault {
+    None,
+    /// Kills the workers of the rack with the most memory in use. They do not come back.
+    LoseFullestRack(HalfTime),
+}
+
+/// The middle of a run.
+#[derive(Clone, Copy)]
+pub(crate) enum HalfTime {
+    /// Half of what the same run took with no fault.
+    At(Duration),
+    /// For when there has been no such run.
+    HalfOfTasksSaved,
+}
+
+pub(crate) struct Run {
+    pub(crate) outcome: Outcome,
+    pub(crate) observed: Observed,
+}
+
+/// What the cluster did in a run.
+pub(crate) struct Observed {
+    /// When the clock stopped.
+    pub(crate) totals: Totals,
+    pub(crate) loss: Option<RackLoss>,
+    pub(crate) read_back_time: Duration,
+    /// A lost output that no task reads need not be regrown until it is read back.
+    pub(crate) tasks_rebuilt_afterwards: u64,
+}
+
+pub(crate) struct RackLoss {
+    rack: String,
+    memory_used: ByteCount,
+    at: Duration,
+}
+
+impl fmt::Display for RackLoss {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} with {}, at {:.1?}", self.rack, self.memory_used, self.at)
+    }
+}
+
+/// The clock starts when the stored files and the program are in the cluster, before the first job
+/// is submitted. It stops when the client has heard that the last job has ended.
+pub(crate) async fn run(
+    plan: &Plan,
+    options: &Options,
+    fault: Fault,
+    folder_to_keep: Option<PathBuf>,
+) -> Result<Run> {
+    let testbed = Testbed::start(plan, options, folder_to_keep).await?;
+
+    let cpu_before = CpuTime::since_boot()?;
+    let start = Instant::now();
+    let jobs = async {
+        let jobs = testbed.submit(&plan.workload).await?;
+        let ends = jobs.into_iter().enumerate().map(async |(number, job)| {
+            let end = testbed.await_job(job, start + plan.deadline).await;
+            end.inspect_err(|error| eprintln!("job {number} failed: {error:#}")).ok()?;
+            Some(start.elapsed())
+        });
+        anyhow::Ok(join_all(ends).await)
+    };
+    let mut loss = None;
+    let faults = async {
+        loss = inject(fault, &testbed, plan, start).await?;
+        std::future::pending().await
+    };
+    let job_times = tokio::select! {
+        job_times = jobs => job_times?,
+        failed = faults => return failed,
+    };
+    let (elapsed, cpu) = (start.elapsed(), CpuTime::since_boot()?.since(cpu_before));
+    let fault_came = matches!(fault, Fault::None) || loss.is_some();
+    ensure!(fault_came || job_times.contains(&None), "the run ended before its rack was lost");
+
+    let totals = testbed.status().await?.totals;
+    let reading_starts = Instant::now();
+    let outputs = testbed.read_back(plan).await;
+    let read_back_time = reading_starts.elapsed();
+    let tasks_rebuilt = testbed.status().await?.totals.tasks_rebuilt;
+    let tasks_rebuilt_afterwards = tasks_rebuilt.saturating_sub(totals.tasks_rebuilt);
+    Ok(Run {
+        outcome: Outcome { elapsed, cpu, job_times, outputs },
+        observed: Observed { totals, loss, read_back_time, tasks_rebuilt_afterwards },
+    })
+}
+
+/// It has no deadline of its own, because it is dropped when the jobs end.
+async fn inject(
+    fault: Fault,
+    testbed: &Testbed,
+    plan: &Plan,
+    start: Instant,
+) -> Result<Option<RackLoss>> {
+    match fault {
+        Fault::None => return Ok(None),
+        Fault::LoseFullestRack(HalfTime::At(time)) => {
+            tokio::time::sleep_until((start + time).into()).await;
+        }
+        Fault::LoseFullestRack(HalfTime::HalfOfTasksSaved) => {
+            let half = plan.workload.task_count() as u64 / 2;
+            while testbed.status().await?.totals.tasks_saved < half {
+                tokio::time::sleep(POLL_PERIOD).await;
+            }
+        }
+    }
+    let mut racks = BTreeMap::<String, ByteCount>::new();
+    for worker in testbed.status().await?.workers {
+        *racks.entry(worker.info.rack).or_default() += worker.memory_used;
+    }
+    let fullest = racks.into_iter().max_by_key(|&(_, memory_used)| memory_used);
+    let (rack, memory_used) = fullest.context("the cluster has no workers")?;
+    let at = start.elapsed();
+    testbed.kill_rack(&rack).await?;
+    Ok(Some(RackLoss { rack, memory_used, at }))
+}

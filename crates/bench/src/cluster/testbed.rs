@@ -1,0 +1,109 @@
+//! A local cluster with a workload's stored files in it, and the steps that runs are made of.
+
+use std::{collections::BTreeMap, path::PathBuf, time::Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use regrow::local::{Guard, Options, Role};
+use regrow_client::{Client, JobError, Program};
+use regrow_core::{ClusterStatus, JobId, Recipe};
+use tokio::time::timeout_at;
+
+use super::jobs::Translator;
+use crate::{
+    machine::{self, Scratch},
+    outcome::Fingerprint,
+    workload::{Plan, Workload, operator_program},
+};
+
+/// Few enough that each ends soon, though all share the durable link.
+const UPLOADS_AT_ONCE: usize = 8;
+
+/// Dropping it takes the cluster down, and then removes its folder.
+pub(crate) struct Testbed {
+    pub(crate) client: Client,
+    program: Recipe,
+    cluster: Guard,
+    _scratch: Scratch,
+}
+
+impl Testbed {
+    /// With a `folder_to_keep`, the cluster lives there and writes traces.
+    pub(crate) async fn start(
+        plan: &Plan,
+        options: &Options,
+        folder_to_keep: Option<PathBuf>,
+    ) -> Result<Self> {
+        let scratch = Scratch::new_in(&std::env::temp_dir())?;
+        let options = Options { trace: folder_to_keep.is_some(), ..options.clone() };
+        let folder = folder_to_keep.unwrap_or_else(|| scratch.path().join("cluster"));
+        ensure!(!folder.exists(), "{} exists: remove it, or choose another", folder.display());
+        let cluster = Guard::up(&machine::program_beside_this_one("regrow")?, &folder, &options)?;
+        let client = Client::new(cluster.coordinators(), cluster.token()?);
+
+        let program = Program::new([operator_program()?.to_string_lossy()]);
+        let program = client.upload_program(&program).await?;
+        let uploads = stream::iter(&plan.workload.stored).map(async |file| {
+            client.put_file(&plan.inputs.local_path(file), &file.path().parse()?, |_| {}).await?;
+            anyhow::Ok(())
+        });
+        uploads.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
+        Ok(Self { client, program, cluster, _scratch: scratch })
+    }
+
+    /// Submits one job after another, since that sets their ages and a hand-off needs an id.
+    pub(crate) async fn submit(&self, workload: &Workload) -> Result<Vec<JobId>> {
+        let mut translator = Translator { workload, program: &self.program, submitted: Vec::new() };
+        for number in 0..workload.jobs.len() {
+            let job = self.client.submit(translator.next_job()?).await;
+            translator.submitted.push(job.with_context(|| format!("job {number} was refused"))?.id);
+        }
+        Ok(translator.submitted)
+    }
+
+    /// Waits for a job to succeed. One that is still running at the deadline is cancelled.
+    pub(crate) async fn await_job(&self, job: JobId, deadline: Instant) -> Result<()> {
+        if let Ok(ended) = timeout_at(deadline.into(), self.client.wait_job(job)).await {
+            return Ok(JobError::check(ended?).map(drop).map_err(JobError::into_error)?);
+        }
+        let late = self.client.job(job).await?;
+        self.client.cancel_job(job).await?;
+        let reason = late.waiting_for.as_deref().unwrap_or("nothing that it knows of");
+        bail!("{} of {} tasks by the deadline, waiting for: {reason}", late.tasks_saved, late.tasks)
+    }
+
+    pub(crate) async fn status(&self) -> Result<ClusterStatus> {
+        Ok(self.client.status().await?)
+    }
+
+    /// Kills a rack's workers with SIGKILL, and gives their names.
+    pub(crate) async fn kill_rack(&self, rack: &str) -> Result<Vec<String>> {
+        let mut workers = self.cluster.rack(rack);
+        workers.retain(|node| node.role == Role::Worker);
+        let names = workers.iter().map(|worker| worker.name.clone()).collect();
+        let cluster = self.cluster.clone();
+        tokio::task::spawn_blocking(move || cluster.kill(&workers)).await??;
+        Ok(names)
+    }
+
+    /// Reads every kept output in full. Those that cannot be read in time are left out.
+    pub(crate) async fn read_back(&self, plan: &Plan) -> BTreeMap<String, Fingerprint> {
+        let deadline = Instant::now() + plan.deadline;
+        let reads = stream::iter(plan.workload.kept_paths()).map(|path| {
+            let read = tokio::spawn(fingerprint(self.client.clone(), path.clone(), deadline));
+            async move { (path, read.await.unwrap_or_else(|panic| Err(panic.into()))) }
+        });
+        let reads: Vec<_> = reads.buffer_unordered(plan.slots).collect().await;
+        let mut failures =
+            reads.iter().filter_map(|(path, read)| Some((path, read.as_ref().err()?)));
+        if let Some((path, error)) = failures.next() {
+            eprintln!("cannot read {path}, nor {} other outputs: {error:#}", failures.count());
+        }
+        reads.into_iter().filter_map(|(path, read)| Some((path, read.ok()?))).collect()
+    }
+}
+
+async fn fingerprint(client: Client, path: String, deadline: Instant) -> Result<Fingerprint> {
+    let bytes = timeout_at(deadline.into(), client.read(&path.parse()?)).await??;
+    Ok(tokio::task::spawn_blocking(move || Fingerprint::of(&bytes)).await?)
+}

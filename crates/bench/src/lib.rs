@@ -1,1 +1,0 @@
-//! Workloads, baselines and peers.

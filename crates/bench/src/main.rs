@@ -1,0 +1,36 @@
+//! `regrow-bench`: the benchmarks and the demo, which `./dev` runs.
+//!
+//! A benchmark draws a [`workload`], hands it to runners ([`no_store`], [`cluster`]) that each give
+//! an [`outcome`], checks those against the no-store run's, and prints a [`report`].
+
+mod cluster;
+mod demo;
+mod machine;
+mod no_store;
+mod outcome;
+mod pipelines;
+mod ratios;
+mod report;
+mod workload;
+
+use anyhow::Result;
+use clap::Parser;
+
+/// Measures regrow on this machine. Run it through `./dev bench NAME` or `./dev demo`.
+#[derive(Parser)]
+enum Command {
+    /// The main job: many pipelines with no store, on regrow, and on regrow losing a rack
+    Pipelines(pipelines::Arguments),
+    /// Run a 40-stage pipeline, kill a rack in the middle, and check the result
+    Demo,
+    #[command(name = no_store::SUBCOMMAND, hide = true)]
+    NoStoreChild,
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Pipelines(arguments) => machine::until_interrupted(pipelines::run(arguments)),
+        Command::Demo => machine::until_interrupted(demo::run()),
+        Command::NoStoreChild => no_store::serve(),
+    }
+}

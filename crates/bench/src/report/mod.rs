@@ -1,0 +1,22 @@
+//! What benchmarks print: the workload as it turned out, and each run beside the others.
+
+mod results;
+mod workload;
+
+use comfy_table::{CellAlignment, Table, presets};
+
+pub(crate) use results::Results;
+pub(crate) use workload::print_workload;
+
+/// Says what the next minute is spent on.
+pub(crate) fn announce(run: &str) {
+    eprintln!("running: {run}");
+}
+
+/// Prints a table whose first column is names, and whose others are aligned as `figures` says.
+fn print_table(header: &[&str], rows: Vec<Vec<String>>, figures: CellAlignment) {
+    let mut table = Table::new();
+    table.load_preset(presets::ASCII_MARKDOWN).set_header(header).add_rows(rows);
+    table.column_iter_mut().skip(1).for_each(|column| column.set_cell_alignment(figures));
+    println!("\n{table}\n");
+}
