@@ -1,53 +1,60 @@
 //! One token bucket, which its users take from in turn.
+//!
+//! Each turn books the next free moments of an imaginary link, so a late wake-up costs nothing.
+//! journal/durable-service.md says why this is not a library's bucket.
 
 use std::{sync::Arc, time::Duration};
 
-use leaky_bucket::RateLimiter;
-use regrow_core::ByteRate;
+use parking_lot::Mutex;
+use regrow_core::{ByteCount, ByteRate};
+use tokio::time::Instant;
 
-const TICK: Duration = Duration::from_millis(2);
-/// What an idle link saves up. It also makes up for ticks that a busy machine delivers late.
+/// What an idle link saves up.
 const BURST: Duration = Duration::from_millis(50);
-const TURN_MIN: usize = 4 << 10;
-const TURN_MAX: usize = 256 << 10;
+const TURN: Duration = Duration::from_millis(2);
+const TURN_BYTES_MIN: usize = 4 << 10;
+const TURN_BYTES_MAX: usize = 512 << 10;
 
 #[derive(Clone)]
 pub(super) struct Throttle {
-    bucket: Arc<RateLimiter>,
-    turn_bytes: usize,
+    rate: ByteRate,
+    /// When the link will have carried all that has been booked.
+    booked_until: Arc<Mutex<Instant>>,
 }
 
 impl Throttle {
     pub(super) fn new(rate: ByteRate) -> Self {
-        // Far above any disk, and low enough for the limiter's arithmetic.
-        let rate = rate.min(ByteRate(1 << 40));
-        let refill = (rate.bytes_in(TICK).0 as usize).max(1);
-        let turn_bytes = refill.clamp(TURN_MIN, TURN_MAX);
-        let burst = (rate.bytes_in(BURST).0 as usize).max(turn_bytes);
-        let bucket =
-            RateLimiter::builder().fair(true).interval(TICK).refill(refill).max(burst).build();
-        Self { bucket: Arc::new(bucket), turn_bytes }
+        Self { rate, booked_until: Arc::new(Mutex::new(Instant::now())) }
     }
 
     /// The most that one user takes before the next has its turn.
     pub(super) fn turn_bytes(&self) -> usize {
-        self.turn_bytes
+        (self.rate.bytes_in(TURN).0 as usize).clamp(TURN_BYTES_MIN, TURN_BYTES_MAX)
     }
 
     /// Waits until `bytes` may pass.
     pub(super) async fn pass(&self, mut bytes: usize) {
         while bytes > 0 {
-            let turn = bytes.min(self.turn_bytes);
-            self.bucket.acquire(turn).await;
+            let turn = bytes.min(self.turn_bytes());
+            let now = Instant::now();
+            let wait = self.book(ByteCount(turn as u64), now).saturating_sub(BURST);
+            if !wait.is_zero() {
+                tokio::time::sleep_until(now + wait).await;
+            }
             bytes -= turn;
         }
+    }
+
+    /// How long from `now` the link needs to carry `bytes`, after all that came before.
+    fn book(&self, bytes: ByteCount, now: Instant) -> Duration {
+        let mut booked_until = self.booked_until.lock();
+        *booked_until = now.max(*booked_until) + self.rate.time_for(bytes);
+        *booked_until - now
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -59,6 +66,18 @@ mod tests {
             let seconds = start.elapsed().as_secs_f64();
             assert!((4.9..5.1).contains(&seconds), "5 s of bytes took {seconds} s at {rate}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_timers_do_not_lower_the_rate() {
+        let throttle = Throttle::new(ByteRate(300_000_000));
+        let start = Instant::now();
+        let writer = tokio::spawn(async move { throttle.pass(1_500_000_000).await });
+        while !writer.is_finished() && start.elapsed() < Duration::from_secs(60) {
+            tokio::time::advance(Duration::from_millis(7)).await;
+        }
+        let seconds = start.elapsed().as_secs_f64();
+        assert!((4.9..5.1).contains(&seconds), "5 s of bytes took {seconds} s");
     }
 
     #[tokio::test(start_paused = true)]
