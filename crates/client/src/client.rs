@@ -16,7 +16,11 @@ use crate::{Config, Coordinators, data::Connections};
 /// A change is not sent later than this after its first try, so the leader still knows its token.
 const CHANGE_RETRY_MAX: Duration = Duration::from_secs(Request::RETRY_WINDOW.as_secs() / 3);
 /// The `wait` of a request that is made again for as long as the client is patient.
-pub(crate) const LONG_POLL: Duration = Duration::from_secs(20);
+pub(crate) const LONG_POLL: Duration = Duration::from_secs(10);
+/// A shorter wait is not worth a word.
+const WAIT_UNREMARKED_MAX: Duration = Duration::from_secs(3);
+
+type OnWait = dyn Fn(&Error) + Send + Sync;
 
 /// A client of one cluster. Clones share their connections.
 #[derive(Clone)]
@@ -24,6 +28,7 @@ pub struct Client {
     coordinators: Coordinators,
     connections: Connections,
     patience: Patience,
+    on_wait: Option<Arc<OnWait>>,
     /// This machine, as workers name theirs. `None` turns local reads off.
     pub(crate) host: Option<Arc<str>>,
 }
@@ -65,6 +70,7 @@ impl Client {
             coordinators: Coordinators::new(coordinators, token.clone()),
             connections: Connections::new(token),
             patience: Patience::default(),
+            on_wait: None,
             host: Some(regrow_proto::host_id()).filter(|host| !host.is_empty()).map(Arc::from),
         }
     }
@@ -82,6 +88,12 @@ impl Client {
     /// The same client with other deadlines.
     pub fn with_patience(self, patience: Patience) -> Self {
         Self { patience, ..self }
+    }
+
+    /// The same client, which tells `on_wait` the reason each time that it tries again after a few
+    /// seconds of waiting for a leader, a worker or a rebuild.
+    pub fn on_wait(self, on_wait: impl Fn(&Error) + Send + Sync + 'static) -> Self {
+        Self { on_wait: Some(Arc::new(on_wait)), ..self }
     }
 
     /// The same client, acting as if no worker were on its machine.
@@ -124,7 +136,7 @@ impl Client {
             };
             match self.ask_within(&request, answer_limit).await? {
                 Err(error) if error.is_retryable() && !spends_ticket(&request) => {
-                    if !retry.pause().await {
+                    if !self.wait_out(&error, &mut retry).await {
                         return Err(gave_up(&request, &retry, &error));
                     }
                 }
@@ -150,6 +162,17 @@ impl Client {
         }
     }
 
+    /// Makes `reason` visible, pauses, and says whether there may be another try.
+    pub(crate) async fn wait_out(&self, reason: &Error, retry: &mut Retry) -> bool {
+        tracing::debug!(%reason, "waiting to try again");
+        if let Some(on_wait) = &self.on_wait
+            && retry.elapsed() > WAIT_UNREMARKED_MAX
+        {
+            on_wait(reason);
+        }
+        retry.pause().await
+    }
+
     fn answer_limit(&self, request: &Request) -> Duration {
         let limit = self.patience.answer;
         if is_change(request) { limit.min(CHANGE_RETRY_MAX) } else { limit }
@@ -170,8 +193,7 @@ impl Client {
             };
             // Time that the first try was asked to wait is not time without a leader.
             retry.excuse_first_try(started.elapsed().min(wait));
-            tracing::debug!(%error, "no leader answered");
-            if !retry.pause().await {
+            if !self.wait_out(&error, &mut retry).await {
                 return Err(gave_up(request, &retry, &error));
             }
         }
@@ -206,7 +228,7 @@ impl Retry {
 
     /// Waits before another try, and says whether there may be one. The clock is read after the
     /// wait, since the process may have been paused in it.
-    pub(crate) async fn pause(&mut self) -> bool {
+    async fn pause(&mut self) -> bool {
         self.has_paused = true;
         sleep(self.pauses.next().unwrap_or_default().min(self.remaining())).await;
         !self.remaining().is_zero()

@@ -4,18 +4,23 @@ use std::{
     fs::{self, Permissions},
     io,
     ops::RangeBounds,
-    os::unix::fs::PermissionsExt,
+    os::{fd::AsRawFd, unix::fs::PermissionsExt},
     path::{self, Path, PathBuf},
 };
 
 use regrow_core::{ByteCount, ErrorKind, FilePath, Result};
-use tempfile::NamedTempFile;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat};
+use tempfile::{NamedTempFile, TempPath};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use crate::{Client, File, Progress, local_failure};
 
 /// As many as the kernel follows.
 const LINKS_MAX: usize = 40;
+/// Less the umask, as for any new file.
+const NEW_FILE_MODE: u32 = 0o666;
+const DRAFT_PREFIX: &str = ".regrow-";
+const DESCRIPTORS: &str = "/proc/self/fd";
 
 impl Client {
     /// Copies a file to `local`, and gives its size. See [`File::save`].
@@ -68,21 +73,43 @@ impl File {
             let mut stream = options.append(true).open(local).await.map_err(failure)?;
             return self.copy_to(range, &mut stream, progress).await;
         };
-        let draft = draft_in(target.parent().unwrap_or(&target)).map_err(failure)?;
-        let (file, name) = draft.into_parts();
+        let folder = target.parent().unwrap_or(&target);
+        let (file, name) = match nameless_in(folder) {
+            Some(file) => (file, None),
+            None => {
+                let (file, name) = draft_in(folder).map_err(failure)?.into_parts();
+                (file, Some(name))
+            }
+        };
         if let Ok(old) = fs::metadata(&target) {
             file.set_permissions(old.permissions()).map_err(failure)?;
         }
-        let size = self.copy_to(range, &mut tokio::fs::File::from_std(file), progress).await?;
+        let mut file = tokio::fs::File::from_std(file);
+        let size = self.copy_to(range, &mut file, progress).await?;
+        let name = name.map_or_else(|| name_as_draft(&file, folder), Ok).map_err(failure)?;
         name.persist(&target).map_err(|error| failure(error.error))?;
         Ok(size)
     }
 }
 
+/// A file that leaves nothing behind even if the process is killed, where the system has those.
+fn nameless_in(folder: &Path) -> Option<fs::File> {
+    let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+    let file = rustix::fs::open(folder, flags, Mode::from(NEW_FILE_MODE)).ok()?;
+    Path::new(DESCRIPTORS).is_dir().then(|| file.into())
+}
+
+/// A link cannot replace a file, so a nameless one takes a hidden name first.
+fn name_as_draft(file: &impl AsRawFd, folder: &Path) -> io::Result<TempPath> {
+    let source = format!("{DESCRIPTORS}/{}", file.as_raw_fd());
+    let link = |name: &Path| Ok(linkat(CWD, &source, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
+    Ok(tempfile::Builder::new().prefix(DRAFT_PREFIX).make_in(folder, link)?.into_temp_path())
+}
+
 /// A hidden file in `folder` that is removed unless it is given a name.
 pub(crate) fn draft_in(folder: &Path) -> io::Result<NamedTempFile> {
-    let as_any_new_file = Permissions::from_mode(0o666);
-    tempfile::Builder::new().prefix(".regrow-").permissions(as_any_new_file).tempfile_in(folder)
+    let permissions = Permissions::from_mode(NEW_FILE_MODE);
+    tempfile::Builder::new().prefix(DRAFT_PREFIX).permissions(permissions).tempfile_in(folder)
 }
 
 /// The name that a finished draft should take, or none if `local` has to be written in place.

@@ -185,7 +185,7 @@ struct Trouble {
     retry: Retry,
     /// The workers that have failed since the leader was last told.
     failed: Vec<String>,
-    last: Option<Error>,
+    last: Error,
 }
 
 impl Feed {
@@ -312,7 +312,7 @@ impl Reader {
         if is_at_fault && !trouble.failed.contains(&route.peer.name) {
             trouble.failed.push(route.peer.name.clone());
         }
-        trouble.last = Some(error);
+        trouble.last = error;
     }
 
     fn trouble(&mut self) -> &mut Trouble {
@@ -320,7 +320,7 @@ impl Reader {
         self.trouble.get_or_insert_with(|| Trouble {
             retry: Retry::new(limit),
             failed: Vec::new(),
-            last: None,
+            last: ErrorKind::TryAgain.because("no worker has it"),
         })
     }
 
@@ -330,8 +330,8 @@ impl Reader {
         let handle = self.file.clone();
         let Shared { client, path, file, known } = &*handle.0;
         let trouble = self.trouble();
-        if !trouble.retry.pause().await {
-            let why = trouble.last.as_ref().map_or("no worker has it", |last| &last.message);
+        let why = &trouble.last;
+        if !client.wait_out(why, &mut trouble.retry).await {
             return Err(ErrorKind::TryAgain.because(format!(
                 "gave up reading {path} after {:.0?}: {why}. See `regrow status`, and try again",
                 trouble.retry.elapsed()
@@ -346,7 +346,7 @@ impl Reader {
                 known.lock().routes = client.routes(located);
             }
             Ok(other) => return Err(unexpected(&other)),
-            Err(error) if error.is_retryable() => trouble.last = Some(error),
+            Err(error) if error.is_retryable() => trouble.last = error,
             Err(error) => return Err(in_context(error)),
         }
         Ok(())

@@ -88,12 +88,11 @@ impl Client {
                 return Err(error.kind.because(format!("{path} was not saved: {error}")));
             }
             let retry = retry.get_or_insert_with(|| Retry::new(self.patience().answer));
-            if !put.rewind().await || !(retry.pause().await || tries < TRIES_MIN) {
+            if !put.rewind().await || !(self.wait_out(&error, retry).await || tries < TRIES_MIN) {
                 return Err(error
                     .kind
                     .because(format!("{path} was not saved: {error}. Try again")));
             }
-            tracing::debug!(%path, %error, "an upload starts over");
         }
     }
 

@@ -89,6 +89,18 @@ async fn a_change_that_gets_no_answer_says_that_it_may_have_happened() {
 }
 
 #[tokio::test]
+async fn a_long_wait_shows_its_reason() {
+    let leader = FakeCoordinator::leader(|_| Err(ErrorKind::TryAgain.because("rebuilding"))).await;
+    let (reasons, mut heard) = tokio::sync::mpsc::channel(1);
+    let client = client_of(&[&leader]).on_wait(move |why| drop(reasons.try_send(why.clone())));
+    let path = path();
+    tokio::select! {
+        reason = heard.recv() => assert_eq!(reason.unwrap().message, "rebuilding"),
+        _ = client.stat(&path) => panic!("the wait ended without a word"),
+    }
+}
+
+#[tokio::test]
 async fn a_wrong_token_is_not_retried() {
     let leader = FakeCoordinator::leader(|_| Ok(Response::Done)).await;
     let client = Client::new(vec![leader.address], Token::generate());
