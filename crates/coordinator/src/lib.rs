@@ -1,1 +1,73 @@
 //! Raft, RocksDB and RPC around the core.
+//!
+//! The log carries the core's writes, not its inputs. Only the leader runs a core (`leader`); every
+//! coordinator applies the writes to its copy of the state (`disk`). A coordinator that starts takes
+//! no part in Raft until rule 9 allows it (`admission`). This crate does not know what a file or a
+//! job is.
+
+mod admission;
+mod config;
+mod disk;
+mod leader;
+mod membership;
+mod node;
+mod peer;
+mod retention;
+mod service;
+mod types;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Context;
+use regrow_proto::{
+    Token,
+    control::{CoordinatorServer, MESSAGE_BYTES_MAX, Require},
+};
+use tonic::{
+    service::interceptor::InterceptedService,
+    transport::{Server, server::TcpIncoming},
+};
+
+pub use config::{Config, Tuning};
+
+use crate::{disk::Disk, node::Node};
+
+/// Runs a coordinator until it fails. It may be killed at any moment, and needs no shutdown.
+pub async fn run(config: Config) -> anyhow::Result<()> {
+    run_tuned(config, Tuning::default()).await
+}
+
+/// As [`run`], with sizes other than the usual ones.
+pub async fn run_tuned(config: Config, tuning: Tuning) -> anyhow::Result<()> {
+    let token = Token::read(&config.token_file)?;
+    let dir = config.dir.clone();
+    let disk = tokio::task::spawn_blocking(move || Disk::open(&dir, &tuning)).await??;
+    let listener = tokio::net::TcpListener::bind(&config.listen)
+        .await
+        .with_context(|| format!("cannot listen on {}", config.listen))?;
+    let address = config.advertised(listener.local_addr()?)?;
+    tracing::info!(name = config.name, address, "the coordinator is listening");
+    let node = Node::new(config, address, token, disk).await?;
+
+    tokio::select! {
+        result = serve(&node, listener) => result,
+        result = admission::run(&node) => result,
+        result = leader::run(&node) => result,
+        result = retention::run(&node, tuning.log_retention) => result,
+    }
+}
+
+async fn serve(node: &Arc<Node>, listener: tokio::net::TcpListener) -> anyhow::Result<()> {
+    let require = Require(node.token.clone());
+    let control = CoordinatorServer::new(service::Control(node.clone()))
+        .max_decoding_message_size(MESSAGE_BYTES_MAX);
+    Server::builder()
+        // Only to free the connections of dead machines: the core judges who is lost.
+        .http2_keepalive_interval(Some(Duration::from_secs(30)))
+        .http2_keepalive_timeout(Some(Duration::from_secs(30)))
+        .add_service(InterceptedService::new(control, require.clone()))
+        .add_service(InterceptedService::new(peer::server(node.clone()), require))
+        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
+        .await
+        .context("the coordinator's server stopped")
+}

@@ -3,7 +3,7 @@
 use regrow_core::Settings;
 use serde::{Deserialize, Serialize};
 
-/// An operator's command.
+/// An operator's command. Any coordinator takes any of them, and passes it on if it must.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AdminRequest {
     /// Describe yourself. Any coordinator answers, in any state.
@@ -15,6 +15,26 @@ pub enum AdminRequest {
         /// The new cluster's settings.
         settings: Settings,
     },
+    /// Make the running coordinator at `address` a voter, once it has caught up. Safe to retry.
+    Add {
+        /// Its advertised address.
+        address: String,
+    },
+    /// Take a coordinator out of the cluster, whether it runs or not. Safe to retry.
+    Remove {
+        /// Its advertised address.
+        address: String,
+    },
+    /// Add one coordinator and remove another in one step. Safe to retry.
+    Replace {
+        /// The advertised address of the one that goes.
+        old: String,
+        /// The advertised address of the one that comes.
+        new: String,
+    },
+    /// Stop waiting for the coordinators that do not answer, and trust the disks of those that do
+    /// (rule 9). If those disks are old, saved files may be forgotten.
+    ForceStart,
 }
 
 /// The answer to any [`AdminRequest`]: the coordinator as it is afterwards.
@@ -39,4 +59,6 @@ pub struct CoordinatorStatus {
     pub members: Vec<String>,
     /// Why it neither votes nor answers, if it does not.
     pub waiting_for: Option<String>,
+    /// What an operator should put right, such as two coordinators on one rack.
+    pub warnings: Vec<String>,
 }

@@ -1,0 +1,123 @@
+use futures::stream;
+use openraft::{
+    EntryPayload, RaftLogReader, RaftSnapshotBuilder, StorageError,
+    storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine},
+    testing::log::{StoreBuilder, Suite},
+};
+use regrow_core::Epoch;
+use tempfile::TempDir;
+
+use super::*;
+use crate::types::{Entry, LogId, Proposal, Stamp, Types, encode_writes};
+
+struct Fresh;
+
+impl StoreBuilder<Types, Log, State, TempDir> for Fresh {
+    async fn build(&self) -> Result<(TempDir, Log, State), StorageError<Types>> {
+        let dir = TempDir::new().unwrap();
+        let disk = open(&dir);
+        Ok((dir, disk.log, disk.state))
+    }
+}
+
+fn open(dir: &TempDir) -> Disk {
+    Disk::open(dir.path(), &Tuning::default()).unwrap()
+}
+
+/// An entry logged in `term` that carries proposal `number` of `epoch`, and sets `key`.
+fn entry(term: u64, index: u64, (epoch, number): (u64, u64), key: &str, value: Vec<u8>) -> Entry {
+    let write = regrow_core::Write { key: key.into(), value: Some(value) };
+    let writes = encode_writes(vec![write], Vec::new()).into();
+    let proposal = Proposal { stamp: Stamp { epoch: Epoch(epoch), number }, writes };
+    Entry { log_id: LogId::new(term.into(), index), payload: EntryPayload::Normal(proposal) }
+}
+
+async fn apply(state: &mut State, entries: Vec<Entry>) {
+    state.apply(stream::iter(entries.into_iter().map(|entry| Ok((entry, None))))).await.unwrap();
+}
+
+fn keys(state: &State) -> Vec<String> {
+    let entries = state.reader().scan(b"", b"\xff", 100);
+    entries.into_iter().map(|(key, _)| String::from_utf8(key).unwrap()).collect()
+}
+
+#[tokio::test]
+async fn the_store_passes_the_storage_suite_of_openraft() {
+    Suite::test_all(Fresh).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_deposed_core_a_gap_and_a_repeat_write_nothing() {
+    let dir = TempDir::new().unwrap();
+    let mut state = open(&dir).state;
+    let entries = vec![
+        entry(1, 1, (1, 1), "first", vec![]),
+        entry(1, 2, (1, 1), "repeated", vec![]),
+        entry(1, 3, (1, 3), "after a gap", vec![]),
+        entry(1, 4, (1, 2), "second", vec![]),
+        entry(3, 5, (1, 3), "from a deposed core", vec![]),
+        entry(3, 6, (3, 2), "without a first", vec![]),
+        entry(3, 7, (3, 1), "third", vec![]),
+    ];
+    apply(&mut state, entries).await;
+    assert_eq!(keys(&state), ["first", "second", "third"]);
+    assert_eq!(state.applied().unwrap().index(), 7);
+}
+
+#[tokio::test]
+async fn entries_are_read_across_the_disk_and_the_tail_in_memory() {
+    let dir = TempDir::new().unwrap();
+    let mut log = open(&dir).log;
+    for index in 0..20 {
+        log.blocking_append([entry(1, index, (1, index), "key", vec![7; 1 << 20])]).await.unwrap();
+    }
+    log.purge(LogId::new(1.into(), 1)).await.unwrap();
+    let indexes = |entries: Vec<Entry>| -> Vec<u64> {
+        entries.iter().map(|entry| entry.log_id.index()).collect()
+    };
+    assert_eq!(indexes(log.try_get_log_entries(..).await.unwrap()), Vec::from_iter(2..20));
+    for start in 2..16 {
+        let message = log.limited_get_log_entries(start, 20).await.unwrap();
+        assert_eq!(indexes(message), Vec::from_iter(start..start + 4));
+    }
+}
+
+#[tokio::test]
+async fn a_received_state_counts_only_once_it_is_installed() {
+    let (sender, receiver) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+    let mut source = open(&sender).state;
+    apply(&mut source, vec![entry(2, 9, (2, 1), "new", vec![])]).await;
+    let reopen = || State::open(receiver.path(), Tuning::default().cache).unwrap();
+    let receive = async |state: &State| {
+        let image = source.clone().build_snapshot().await.unwrap().snapshot;
+        state.received(image.into_files(state.temporary_folder()).await.unwrap()).await.unwrap()
+    };
+
+    let mut state = reopen();
+    apply(&mut state, vec![entry(1, 1, (1, 1), "old", vec![])]).await;
+    state.build_snapshot().await.unwrap();
+    // As in a crash, nothing cleans up.
+    std::mem::forget(receive(&state).await);
+    drop(state);
+    let mut state = reopen();
+    assert_eq!(keys(&state), ["old"]);
+    let folders =
+        fs::read_dir(receiver.path()).unwrap().filter(|x| x.as_ref().unwrap().path().is_dir());
+    assert_eq!(folders.count(), 1);
+
+    let snapshot = receive(&state).await;
+    state.install_snapshot(&snapshot.meta, snapshot.snapshot).await.unwrap();
+    assert_eq!(keys(&state), ["new"]);
+    assert_eq!(state.applied().unwrap().index(), 9);
+}
+
+#[test]
+fn a_folder_in_use_or_of_another_format_is_refused() {
+    let dir = TempDir::new().unwrap();
+    let error = || format!("{:#}", Disk::open(dir.path(), &Tuning::default()).err().unwrap());
+    let disk = open(&dir);
+    assert!(error().contains("another coordinator is using it"));
+    drop(disk);
+    fs::write(dir.path().join("format"), "regrow coordinator, format 99").unwrap();
+    assert!(error().contains("format 99"));
+}

@@ -1,0 +1,194 @@
+//! The clients and workers that are talking to the core: their way in, and their answers' way out.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use regrow_core::{Command, ErrorKind, Event, Request, RequestId, SessionId};
+use regrow_proto::control::{Answer, Commands, Reports};
+use tokio::sync::{mpsc, mpsc::error::SendTimeoutError, oneshot};
+use tonic::{Status, Streaming};
+
+const QUEUED_INPUTS_MAX: usize = 4096;
+/// How long a call may wait for room in the queue.
+const QUEUE_DEADLINE: Duration = Duration::from_secs(10);
+/// Calls that the core has taken and not yet answered. Most are long polls.
+const OPEN_CALLS_MAX: usize = 100_000;
+/// A worker that leaves this many messages unread loses its session.
+const UNREAD_MESSAGES_MAX: usize = 4096;
+/// Keeps a message of commands well under the limit on its size.
+const COMMANDS_PER_MESSAGE_MAX: usize = 64;
+
+/// The way to one core. Clones share it.
+#[derive(Clone)]
+pub(crate) struct Inbox {
+    inputs: mpsc::Sender<Input>,
+    sessions_opened: Arc<AtomicU64>,
+}
+
+pub(super) enum Input {
+    Call(Box<Request>, oneshot::Sender<Answer>),
+    Opened(SessionId, Session),
+    Reports(SessionId, Reports),
+    Ended(SessionId),
+}
+
+/// A worker's session. Dropping it ends both of its streams.
+pub(super) struct Session {
+    messages: mpsc::Sender<Result<Commands, Status>>,
+    unsent: Commands,
+    is_welcomed: bool,
+    _stop_reading: oneshot::Sender<()>,
+}
+
+impl Inbox {
+    pub(super) fn new() -> (Self, mpsc::Receiver<Input>) {
+        let (inputs, queue) = mpsc::channel(QUEUED_INPUTS_MAX);
+        (Self { inputs, sessions_opened: Arc::default() }, queue)
+    }
+
+    /// The core's answer, or none if this coordinator stopped leading first.
+    pub(crate) async fn call(&self, request: Request) -> Option<Answer> {
+        let (reply, answer) = oneshot::channel();
+        let call = Input::Call(Box::new(request), reply);
+        match self.inputs.send_timeout(call, QUEUE_DEADLINE).await {
+            Ok(()) => answer.await.ok(),
+            Err(SendTimeoutError::Timeout(_)) => Some(overloaded()),
+            Err(SendTimeoutError::Closed(_)) => None,
+        }
+    }
+
+    /// Passes a worker's reports to the core, and gives the commands for it.
+    pub(crate) fn open_session(
+        self,
+        mut reports: Streaming<Reports>,
+    ) -> mpsc::Receiver<Result<Commands, Status>> {
+        let id = SessionId(self.sessions_opened.fetch_add(1, Ordering::Relaxed));
+        let (messages, commands) = mpsc::channel(UNREAD_MESSAGES_MAX);
+        let (_stop_reading, stopped) = oneshot::channel();
+        let session = Session { messages, unsent: Vec::new(), is_welcomed: false, _stop_reading };
+        tokio::spawn(async move {
+            let read = async {
+                self.inputs.send(Input::Opened(id, session)).await?;
+                while let Ok(Some(reports)) = reports.message().await {
+                    self.inputs.send(Input::Reports(id, reports)).await?;
+                }
+                self.inputs.send(Input::Ended(id)).await
+            };
+            tokio::select! {
+                _ = read => {}
+                _ = stopped => {}
+            }
+        });
+        commands
+    }
+}
+
+fn overloaded() -> Answer {
+    Err(ErrorKind::TryAgain.because("the leader is overloaded; try again"))
+}
+
+/// Everyone who is waiting to hear from the core.
+#[derive(Default)]
+pub(super) struct Callers {
+    calls: HashMap<RequestId, oneshot::Sender<Answer>>,
+    calls_taken: u64,
+    sessions: HashMap<SessionId, Session>,
+    /// The sessions that have unsent commands.
+    pending: Vec<SessionId>,
+    /// Sessions ended here, which the core has yet to hear of.
+    ended: Vec<SessionId>,
+}
+
+impl Callers {
+    /// Turns an input into events for the core.
+    pub(super) fn take(&mut self, input: Input, mut handle: impl FnMut(Event)) {
+        match input {
+            Input::Call(_, reply) if self.calls.len() >= OPEN_CALLS_MAX => {
+                _ = reply.send(overloaded());
+            }
+            Input::Call(request, reply) => {
+                self.calls_taken += 1;
+                self.calls.insert(RequestId(self.calls_taken), reply);
+                handle(Event::Request(RequestId(self.calls_taken), request));
+            }
+            Input::Opened(id, session) => _ = self.sessions.insert(id, session),
+            Input::Reports(id, reports) => {
+                if self.sessions.contains_key(&id) {
+                    reports.into_iter().for_each(|report| handle(Event::Report(id, report)));
+                }
+            }
+            Input::Ended(id) => {
+                if self.sessions.remove(&id).is_some() {
+                    handle(Event::SessionEnded(id));
+                }
+            }
+        }
+    }
+
+    pub(super) fn reply(&mut self, request: RequestId, answer: Answer) {
+        if let Some(reply) = self.calls.remove(&request) {
+            _ = reply.send(answer);
+        }
+    }
+
+    pub(super) fn is_welcomed(&self, id: SessionId) -> bool {
+        self.sessions.get(&id).is_some_and(|session| session.is_welcomed)
+    }
+
+    /// Queues a command for [`Callers::send_commands`].
+    pub(super) fn command(&mut self, id: SessionId, command: Command) {
+        let Some(session) = self.sessions.get_mut(&id) else { return };
+        if session.unsent.is_empty() {
+            self.pending.push(id);
+        }
+        session.is_welcomed |= matches!(command, Command::Welcome { .. });
+        session.unsent.push(command);
+    }
+
+    /// Ends a session, after the commands already given for it.
+    pub(super) fn end(&mut self, id: SessionId) {
+        if let Some(mut session) = self.sessions.remove(&id) {
+            _ = session.send();
+            self.ended.push(id);
+        }
+    }
+
+    /// Sends each session's commands together. Gives the sessions that have ended since last time.
+    pub(super) fn send_commands(&mut self) -> Vec<SessionId> {
+        for id in self.pending.drain(..) {
+            if self.sessions.get_mut(&id).is_some_and(|session| session.send().is_none()) {
+                self.sessions.remove(&id);
+                self.ended.push(id);
+            }
+        }
+        std::mem::take(&mut self.ended)
+    }
+
+    /// Fails every call and ends every session. Gives the sessions.
+    pub(super) fn turn_away(&mut self, why: &Status) -> Vec<SessionId> {
+        self.calls.clear();
+        let end = |(id, session): (SessionId, Session)| {
+            _ = session.messages.try_send(Err(why.clone()));
+            id
+        };
+        self.sessions.drain().map(end).collect()
+    }
+}
+
+impl Session {
+    /// None if the worker is gone or does not read.
+    fn send(&mut self) -> Option<()> {
+        let mut unsent = self.unsent.drain(..);
+        while unsent.len() > 0 {
+            let message = unsent.by_ref().take(COMMANDS_PER_MESSAGE_MAX).collect();
+            self.messages.try_send(Ok(message)).ok()?;
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,231 @@
+//! The core's event loop, from one election to the next.
+//!
+//! One group of batches is in the log at a time. While it is being fsynced the core goes on, and
+//! what it emits gathers into the next group, so the busier the leader, the larger its commits.
+
+use std::{collections::VecDeque, pin::Pin, time::Duration};
+
+use anyhow::Context;
+use futures::future::OptionFuture;
+use regrow_core::{Action, Batch, Command, Core, Epoch, Event, policy};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, MissedTickBehavior},
+};
+
+use super::{
+    callers::{Callers, Inbox, Input},
+    commit::{Deposed, Term},
+    trace::Trace,
+};
+use crate::{
+    node::Node,
+    types::{Proposal, Stamp, encode_writes},
+};
+
+/// How many inputs the core takes before it is asked for a batch.
+const INPUTS_PER_BATCH_MAX: usize = 256;
+/// A group this large takes no more batches.
+const GROUP_BYTES: usize = 1 << 20;
+const GROUP_ACTIONS: usize = 16_384;
+/// With this many groups waiting the core takes no input, which pushes back on callers.
+const WAITING_GROUPS_MAX: usize = 4;
+/// The most that the core's clock moves at once. A leader that was paused or overloaded has not
+/// been listening, and must not take the silence for its workers'.
+const CLOCK_STEP_MAX: Duration = Duration::from_millis(500);
+
+/// Batches that are committed as one.
+#[derive(Default)]
+struct Group {
+    last_batch: u64,
+    writes: Vec<u8>,
+    actions: Vec<Action>,
+}
+
+type Commit<'a> = Pin<Box<dyn Future<Output = Result<Group, Deposed>> + 'a>>;
+
+struct Office<'a> {
+    term: Term<'a>,
+    core: Core,
+    callers: Callers,
+    trace: &'a mut Trace,
+    inbox: Inbox,
+    is_in_touch: bool,
+    /// The stamp of the last proposal made.
+    stamp: Stamp,
+    waiting: VecDeque<Group>,
+    elapsed: Duration,
+    clock_read: Instant,
+}
+
+/// Leads in `epoch` until deposed.
+pub(super) async fn hold(node: &Node, epoch: Epoch, trace: &mut Trace) -> anyhow::Result<()> {
+    let term = Term { node, raft: node.raft.wait().await, epoch };
+    let charter = node.disk.charter().context("this coordinator leads but has no charter")?;
+    let mut stamp = Stamp { epoch, number: 0 };
+    let Ok(()) = term.barrier().await else { return Ok(()) };
+    if node.disk.state.is_blank() {
+        stamp.number += 1;
+        let writes = encode_writes(Core::create(charter.cluster, &charter.settings), Vec::new());
+        let Ok(()) = term.commit(Proposal { stamp, writes: writes.into() }).await else {
+            return Ok(());
+        };
+    }
+    let core = Core::recover(node.disk.state.reader(), epoch, policy::shipped())
+        .context("the state holds no cluster; empty this coordinator's folder and restart it")?;
+    let (inbox, inputs) = Inbox::new();
+    let mut office = Office {
+        term,
+        core,
+        callers: Callers::default(),
+        trace,
+        inbox,
+        is_in_touch: false,
+        stamp,
+        waiting: VecDeque::new(),
+        elapsed: Duration::ZERO,
+        clock_read: Instant::now(),
+    };
+    let Err(Deposed) = office.serve(inputs).await;
+    office.turn_callers_away();
+    Ok(())
+}
+
+impl<'a> Office<'a> {
+    async fn serve(
+        &mut self,
+        mut inputs: mpsc::Receiver<Input>,
+    ) -> Result<std::convert::Infallible, Deposed> {
+        let mut ticks = tokio::time::interval(Core::TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut in_flight: Option<Commit<'a>> = None;
+        let mut arrived = Vec::new();
+        loop {
+            let has_room = self.waiting.len() < WAITING_GROUPS_MAX || !self.is_in_touch;
+            tokio::select! {
+                biased;
+                Some(group) = OptionFuture::from(in_flight.as_mut()) => {
+                    in_flight = None;
+                    self.release(group?);
+                }
+                _ = ticks.tick() => self.tick(has_room)?,
+                _ = inputs.recv_many(&mut arrived, INPUTS_PER_BATCH_MAX), if has_room => {
+                    self.advance_clock();
+                    arrived.drain(..).for_each(|input| self.take(input));
+                }
+            }
+            if let Some(batch) = self.core.take_batch() {
+                self.gather(batch);
+            }
+            self.send_commands();
+            if in_flight.is_none() {
+                in_flight = self.waiting.pop_front().map(|group| self.commit(group));
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.core.handle(self.elapsed, event);
+    }
+
+    fn advance_clock(&mut self) {
+        let before = std::mem::replace(&mut self.clock_read, Instant::now());
+        if self.is_in_touch {
+            self.elapsed += (self.clock_read - before).min(CLOCK_STEP_MAX);
+        }
+    }
+
+    fn tick(&mut self, is_listening: bool) -> Result<(), Deposed> {
+        self.term.check()?;
+        match (self.is_in_touch, self.term.node.is_in_touch()) {
+            (false, true) => {
+                tracing::info!("answering calls");
+                self.is_in_touch = true;
+                *self.term.node.inbox.lock() = Some(self.inbox.clone());
+            }
+            (true, false) => {
+                tracing::warn!("cannot reach a majority of the coordinators; turning calls away");
+                for session in self.turn_callers_away() {
+                    self.handle(Event::SessionEnded(session));
+                }
+            }
+            _ => {}
+        }
+        if self.is_in_touch && is_listening {
+            self.advance_clock();
+            self.handle(Event::Tick);
+        } else {
+            self.clock_read = Instant::now();
+        }
+        Ok(())
+    }
+
+    fn turn_callers_away(&mut self) -> Vec<regrow_core::SessionId> {
+        self.is_in_touch = false;
+        *self.term.node.inbox.lock() = None;
+        self.callers.turn_away(&self.term.node.not_leader())
+    }
+
+    fn take(&mut self, input: Input) {
+        // Dropping an input turns its caller away.
+        if self.is_in_touch {
+            let (core, elapsed) = (&mut self.core, self.elapsed);
+            self.callers.take(input, |event| core.handle(elapsed, event));
+        }
+    }
+
+    fn gather(&mut self, batch: Batch) {
+        let is_open = |group: &mut Group| {
+            group.writes.len() < GROUP_BYTES && group.actions.len() < GROUP_ACTIONS
+        };
+        let mut group = self.waiting.pop_back_if(is_open).unwrap_or_default();
+        group.last_batch = batch.number;
+        group.writes = encode_writes(batch.writes, group.writes);
+        for action in batch.actions {
+            match action {
+                // It promises nothing, and a worker that misses it during a slow fsync would leave
+                // a good leader. It must not overtake the welcome, though.
+                Action::Command(session, Command::Alive) if self.callers.is_welcomed(session) => {
+                    self.callers.command(session, Command::Alive);
+                }
+                action => group.actions.push(action),
+            }
+        }
+        self.waiting.push_back(group);
+    }
+
+    fn commit(&mut self, mut group: Group) -> Commit<'a> {
+        let (term, writes) = (self.term, std::mem::take(&mut group.writes));
+        self.stamp.number += u64::from(!writes.is_empty());
+        let stamp = self.stamp;
+        Box::pin(async move {
+            if !writes.is_empty() {
+                term.commit(Proposal { stamp, writes: writes.into() }).await?;
+            } else if !group.actions.is_empty() {
+                term.confirm().await?;
+            }
+            Ok(group)
+        })
+    }
+
+    fn release(&mut self, group: Group) {
+        for action in group.actions {
+            match action {
+                Action::Reply(request, answer) => self.callers.reply(request, answer),
+                Action::Command(session, command) => self.callers.command(session, command),
+                Action::EndSession(session) => self.callers.end(session),
+                Action::Announce(fact) => self.trace.record(&fact),
+            }
+        }
+        self.send_commands();
+        self.trace.flush();
+        self.advance_clock();
+        self.handle(Event::Applied(group.last_batch));
+    }
+
+    fn send_commands(&mut self) {
+        for session in self.callers.send_commands() {
+            self.handle(Event::SessionEnded(session));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Sends Raft's messages.
+
+use std::sync::Arc;
+
+use openraft::{
+    RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{AppendEntriesRequest, AppendResult, TransferLeaderRequest, VoteRequest},
+};
+use tonic::Status;
+
+use super::{
+    CALL_DEADLINE, Client, Envelope, SnapshotAnswer, TransferAnswer, VoteAnswer, connect, snapshot,
+    within,
+};
+use crate::{
+    disk::Image,
+    node::Node,
+    types::{Member, Snapshot, Types, Vote},
+};
+
+/// Makes a [`Link`] for each of Raft's uses, so that heartbeats never queue behind entries.
+pub(crate) struct Network(pub(crate) Arc<Node>);
+
+/// One connection to another coordinator.
+pub(crate) struct Link {
+    node: Arc<Node>,
+    client: Result<Client, Status>,
+}
+
+type Sent<Answer> = Result<Answer, RPCError<Types>>;
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Link;
+
+    async fn new_client(&mut self, _target: u64, member: &Member) -> Link {
+        Link { node: self.0.clone(), client: connect(&member.address, &self.0.token) }
+    }
+}
+
+impl Link {
+    fn client(&mut self) -> Result<&mut Client, Unreachable<Types>> {
+        self.client.as_mut().map_err(|status| Unreachable::new(status))
+    }
+
+    fn seal<Message>(&self, message: Message) -> Envelope<Message> {
+        Envelope { cluster: self.node.cluster(), from: self.node.address.clone(), message }
+    }
+}
+
+/// Makes Raft back off before it tries again.
+fn unreachable(status: Status) -> Unreachable<Types> {
+    Unreachable::new(&std::io::Error::other(status.message()))
+}
+
+impl RaftNetworkV2<Types> for Link {
+    type SnapshotData = Image;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _option: RPCOption,
+    ) -> Sent<AppendResult<Types>> {
+        let call = self.seal(request);
+        let answer = within(CALL_DEADLINE, self.client()?.append(call)).await;
+        Ok(answer.map_err(unreachable)?.map_err(Into::into))
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteAnswer> {
+        let call = self.seal(request);
+        Ok(within(CALL_DEADLINE, self.client()?.vote(call)).await.map_err(unreachable)?)
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteAnswer> {
+        let call = self.seal(request);
+        Ok(within(CALL_DEADLINE, self.client()?.pre_vote(call)).await.map_err(unreachable)?)
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _option: RPCOption,
+    ) -> Sent<TransferAnswer> {
+        let call = self.seal(request);
+        Ok(within(CALL_DEADLINE, self.client()?.transfer(call)).await.map_err(unreachable)?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _option: RPCOption,
+    ) -> Result<SnapshotAnswer, StreamingError<Types>> {
+        let (node, begin) = (self.node.clone(), self.seal(vote));
+        let client = self.client()?;
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            sent = snapshot::send(&node, client, begin, snapshot.snapshot) => {
+                Ok(sent.map_err(unreachable)?)
+            }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! The control service: clients' calls, workers' sessions and operators' commands.
+
+use std::sync::Arc;
+
+use regrow_proto::{
+    admin::{AdminAnswer, AdminRequest},
+    control::{Answer, Commands, Coordinator, Reports},
+};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::{leader::Inbox, membership, node::Node};
+
+pub(crate) struct Control(pub(crate) Arc<Node>);
+
+impl Control {
+    fn inbox(&self) -> Result<Inbox, Status> {
+        let inbox = self.0.inbox.lock().clone();
+        inbox.ok_or_else(|| self.0.not_leader())
+    }
+}
+
+#[tonic::async_trait]
+impl Coordinator for Control {
+    type SessionStream = ReceiverStream<Result<Commands, Status>>;
+
+    async fn call(&self, call: Request<regrow_core::Request>) -> Result<Response<Answer>, Status> {
+        let answer = self.inbox()?.call(call.into_inner()).await;
+        answer.map(Response::new).ok_or_else(|| self.0.not_leader())
+    }
+
+    async fn session(
+        &self,
+        reports: Request<Streaming<Reports>>,
+    ) -> Result<Response<Self::SessionStream>, Status> {
+        Ok(Response::new(self.inbox()?.open_session(reports.into_inner()).into()))
+    }
+
+    async fn admin(&self, call: Request<AdminRequest>) -> Result<Response<AdminAnswer>, Status> {
+        // In a task of its own, so that an operator who hangs up cannot stop a change halfway.
+        let answer = tokio::spawn(membership::carry_out(self.0.clone(), call.into_inner())).await;
+        answer.map(Response::new).map_err(|error| Status::internal(error.to_string()))
+    }
+}
