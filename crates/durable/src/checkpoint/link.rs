@@ -58,6 +58,12 @@ impl Link {
     /// The retryable error for a failure to do `what`.
     pub(super) fn error(&self, what: std::fmt::Arguments<'_>, cause: Cause) -> Error {
         let endpoint = &self.endpoint;
+        // HTTP errors leave out their root, such as a refused connection.
+        let root = std::iter::successors(cause.source(), |error| error.source()).last();
+        let cause = match (cause.to_string(), root.map(ToString::to_string)) {
+            (cause, Some(root)) if !cause.contains(&root) => format!("{cause}: {root}"),
+            (cause, _) => cause,
+        };
         ErrorKind::TryAgain.because(format!(
             "cannot {what} in durable storage at {endpoint}: {cause}; check it and try again"
         ))

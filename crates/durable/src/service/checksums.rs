@@ -3,7 +3,7 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::HeaderMap;
 use s3s::{
-    S3Request, S3Result, TrailingHeaders,
+    S3Result, TrailingHeaders,
     checksum::ChecksumHasher,
     crypto::{Checksum as _, Md5},
     dto::Checksum,
@@ -25,8 +25,7 @@ pub(super) struct Checksums {
 }
 
 impl Checksums {
-    pub(super) fn promised_by<T>(request: &S3Request<T>) -> Self {
-        let headers = request.headers.clone();
+    pub(super) fn promised_by(headers: HeaderMap, trailers: Option<TrailingHeaders>) -> Self {
         let trailer = headers.get("x-amz-trailer").and_then(|value| value.to_str().ok());
         let promised = |name: &str| {
             headers.contains_key(name) || trailer.is_some_and(|it| it.eq_ignore_ascii_case(name))
@@ -39,7 +38,7 @@ impl Checksums {
             sha256: promised(SHA256).then(Default::default),
         };
         let md5 = promised(MD5).then(Md5::new);
-        Self { hasher, md5, headers, trailers: request.trailing_headers.clone() }
+        Self { hasher, md5, headers, trailers }
     }
 
     pub(super) fn update(&mut self, bytes: &[u8]) {

@@ -3,13 +3,16 @@
 use std::{
     fs::File,
     io::{self, Write},
+    mem,
     time::Duration,
 };
 
-use futures::StreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
+use hyper::{HeaderMap, header::CONTENT_LENGTH};
 use rustix::fs::{OFlags, fcntl_setfl};
 use s3s::{
-    S3Result,
+    S3Request, S3Result, StdError, TrailingHeaders,
     dto::{Checksum, StreamingBlob},
     s3_error,
 };
@@ -20,53 +23,80 @@ use super::{blocking, checksums::Checksums, disk::Staged, disk_error, throttle::
 const BODY_MAX: u64 = 5 << 30;
 /// How long a writer may send nothing, and how long the disk may take over one step.
 const STALL_MAX: Duration = Duration::from_secs(60);
+/// How long the rest of a failed body is read for.
+const DISCARD_MAX: Duration = Duration::from_secs(2);
 const BUFFER_MAX: usize = 1 << 20;
 /// What `O_DIRECT` asks of addresses, offsets and lengths.
 const ALIGNMENT: usize = 4096;
 
 /// A body, and what its request says of it.
 pub(super) struct Body {
-    pub(super) bytes: Option<StreamingBlob>,
-    pub(super) length: Option<i64>,
-    pub(super) checksums: Checksums,
+    pieces: BoxStream<'static, Result<Bytes, StdError>>,
+    length: u64,
+    headers: HeaderMap,
+    trailers: Option<TrailingHeaders>,
 }
 
-/// Writes the whole of `body` to `staged` and syncs it, or fails and leaves nothing.
-pub(super) async fn receive(
-    body: Body,
-    staged: Staged,
-    throttle: &Throttle,
-) -> S3Result<(Staged, Checksum)> {
-    let length = body.length.and_then(|length| u64::try_from(length).ok());
-    let length = length.ok_or_else(|| s3_error!(MissingContentLength))?;
-    if length > BODY_MAX {
-        return Err(s3_error!(EntityTooLarge, "send more than 5 GiB in parts"));
+impl Body {
+    pub(super) fn new<T>(request: &S3Request<T>, bytes: Option<StreamingBlob>) -> S3Result<Self> {
+        let headers = request.headers.clone();
+        let length = headers.get("x-amz-decoded-content-length").or(headers.get(CONTENT_LENGTH));
+        let length = length.and_then(|length| length.to_str().ok()?.parse().ok());
+        let length = length.ok_or_else(|| s3_error!(MissingContentLength))?;
+        if length > BODY_MAX {
+            return Err(s3_error!(EntityTooLarge, "send more than 5 GiB in parts"));
+        }
+        let pieces = futures::stream::iter(bytes).flatten().boxed();
+        Ok(Self { pieces, length, headers, trailers: request.trailing_headers.clone() })
     }
-    let mut sink = on_disk(move || {
-        let file = File::create_new(staged.path()).map_err(disk_error)?;
-        Ok(Sink { file: DirectFile::new(file, length), checksums: body.checksums, staged })
-    })
-    .await?;
 
-    let mut pieces = futures::stream::iter(body.bytes).flatten();
-    let mut received = 0;
-    while let Some(piece) = within_stall_max(pieces.next()).await? {
-        let piece = piece.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
-        received += piece.len() as u64;
-        if received > length {
-            break;
+    /// Writes the whole body to `staged` and syncs it, or fails and leaves nothing.
+    pub(super) async fn receive(
+        mut self,
+        staged: Staged,
+        throttle: &Throttle,
+    ) -> S3Result<(Staged, Checksum)> {
+        let received = self.write_to(staged, throttle).await;
+        if received.is_err() {
+            // A writer that is still sending would see a broken pipe, and not the reason.
+            let rest = self.pieces.try_for_each(|_| async { Ok(()) });
+            let _ = tokio::time::timeout(DISCARD_MAX, rest).await;
         }
-        throttle.pass(piece.len()).await;
-        let mut rest = sink.file.buffer(&piece);
-        while !rest.is_empty() {
-            sink = on_disk(move || sink.flush().map(|()| sink)).await?;
-            rest = sink.file.buffer(rest);
+        received
+    }
+
+    async fn write_to(
+        &mut self,
+        staged: Staged,
+        throttle: &Throttle,
+    ) -> S3Result<(Staged, Checksum)> {
+        let length = self.length;
+        let checksums = Checksums::promised_by(mem::take(&mut self.headers), self.trailers.take());
+        let mut sink = on_disk(move || {
+            let file = File::create_new(staged.path()).map_err(disk_error)?;
+            Ok(Sink { file: DirectFile::new(file, length), checksums, staged })
+        })
+        .await?;
+
+        let mut received = 0;
+        while let Some(piece) = within_stall_max(self.pieces.next()).await? {
+            let piece = piece.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+            received += piece.len() as u64;
+            if received > length {
+                break;
+            }
+            throttle.pass(piece.len()).await;
+            let mut rest = sink.file.buffer(&piece);
+            while !rest.is_empty() {
+                sink = on_disk(move || sink.flush().map(|()| sink)).await?;
+                rest = sink.file.buffer(rest);
+            }
         }
+        if received != length {
+            return Err(s3_error!(IncompleteBody, "the body is not the {length} bytes promised"));
+        }
+        on_disk(move || sink.finish()).await
     }
-    if received != length {
-        return Err(s3_error!(IncompleteBody, "the body is not the {length} bytes promised"));
-    }
-    on_disk(move || sink.finish()).await
 }
 
 async fn within_stall_max<T>(wait: impl Future<Output = T>) -> S3Result<T> {

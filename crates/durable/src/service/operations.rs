@@ -6,10 +6,9 @@ use s3s::{S3, S3Request, S3Response, S3Result, dto::*, s3_error};
 
 use super::{
     blocking,
-    checksums::Checksums,
     disk::{Disk, Name, Overwrite, Stored},
     disk_error, download,
-    intake::{self, Body},
+    intake::Body,
     listing,
     throttle::Throttle,
     uploads::Uploads,
@@ -64,13 +63,13 @@ impl S3 for Operations {
         Ok(S3Response::new(Default::default()))
     }
 
-    async fn put_object(&self, request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
-        let checksums = Checksums::promised_by(&request);
+    async fn put_object(&self, mut request: S3Request<PutObjectInput>) -> Answer<PutObjectOutput> {
+        let bytes = request.input.body.take();
+        let body = Body::new(&request, bytes)?;
         let input = request.input;
         let overwrite = overwrite(input.if_match, input.if_none_match)?;
         let name = self.writable_name(input.bucket, input.key).await?;
-        let body = Body { bytes: input.body, length: input.content_length, checksums };
-        let (staged, checksum) = intake::receive(body, self.disk.stage(), &self.writers).await?;
+        let (staged, checksum) = body.receive(self.disk.stage(), &self.writers).await?;
         let etag = self.on_disk(move |disk| disk.publish(staged, &name, overwrite)).await?;
         Ok(S3Response::new(PutObjectOutput {
             e_tag: Some(etag),
@@ -164,13 +163,16 @@ impl S3 for Operations {
         }))
     }
 
-    async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Answer<UploadPartOutput> {
-        let checksums = Checksums::promised_by(&request);
+    async fn upload_part(
+        &self,
+        mut request: S3Request<UploadPartInput>,
+    ) -> Answer<UploadPartOutput> {
+        let bytes = request.input.body.take();
+        let body = Body::new(&request, bytes)?;
         let input = request.input;
         let name = Name { bucket: input.bucket, key: input.key };
         let arriving = self.uploads.expect_part(input.upload_id, &name, input.part_number)?;
-        let body = Body { bytes: input.body, length: input.content_length, checksums };
-        let (staged, checksum) = intake::receive(body, self.disk.stage(), &self.writers).await?;
+        let (staged, checksum) = body.receive(self.disk.stage(), &self.writers).await?;
         let uploads = self.uploads.clone();
         let etag = blocking(move || {
             let etag = Stored::describe(staged.path()).map_err(disk_error)?.etag();
