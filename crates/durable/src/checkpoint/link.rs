@@ -173,7 +173,8 @@ fn open_store(endpoint: &str, target: &Target, token: &Token) -> Result<AmazonS3
     Ok(store)
 }
 
-/// object_store's own client has TCP drop a connection whose bytes wait 30 s, as throttled ones do.
+/// Not object_store's own client, which tells TCP to drop a connection whose bytes have waited
+/// 30 s. Behind a throttle they may.
 fn http_client(endpoint: &str) -> Result<reqwest::Client, Cause> {
     let client = reqwest::Client::builder()
         .http1_only()
