@@ -37,4 +37,4 @@ mod serving;
 
 pub use cluster::Cluster;
 pub use guard::Guard;
-pub use plan::{Node, Options, OutsideStorage, Role};
+pub use plan::{Node, Options, Role};

@@ -4,6 +4,7 @@ use std::{fmt, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use regrow_core::{ByteCount, ByteRate, Settings};
+use regrow_durable::Target;
 use serde::{Deserialize, Serialize};
 
 use super::ports::Ports;
@@ -42,19 +43,7 @@ pub struct Options {
     /// Whether coordinators and workers write a [`super::Cluster::trace_file`].
     pub trace: bool,
     /// An S3 endpoint to use instead of the bundled durable service.
-    pub storage: Option<OutsideStorage>,
-}
-
-/// An S3 endpoint that the launcher does not run.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-#[expect(missing_docs, reason = "as in regrow_durable::Target")]
-pub struct OutsideStorage {
-    pub endpoint: String,
-    pub bucket: Option<String>,
-    pub region: Option<String>,
-    pub access_key: Option<String>,
-    pub secret_key_file: Option<PathBuf>,
+    pub storage: Option<Target>,
 }
 
 impl Default for Options {

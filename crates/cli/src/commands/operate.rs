@@ -1,0 +1,92 @@
+//! What an operator needs for real machines: `token`, `init`, `doctor` and `drain`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use regrow_client::{Client, Config};
+use regrow_core::{ByteRate, Settings};
+use regrow_proto::{Token, admin::AdminRequest};
+use serde_json::json;
+
+use super::output::{self, Format};
+
+#[derive(clap::Args, Debug)]
+pub(crate) struct MakeToken {
+    /// The file to create. Only its owner can read it
+    file: PathBuf,
+}
+
+impl MakeToken {
+    pub(crate) fn run(self) -> Result<()> {
+        let file = self.file.display();
+        let written = Token::generate().write(&self.file);
+        written.with_context(|| format!("cannot create the token file {file}"))?;
+        output::print(format_args!("Wrote {file}. Give a copy to every node and client."))
+    }
+}
+
+#[derive(clap::Args, Debug)]
+pub(crate) struct Init {
+    /// The advertised addresses of all the coordinators, which must be running and empty
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', required = true)]
+    coordinators: Vec<String>,
+    /// The file that holds the cluster's token
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// The most original job time that regrowing any file may take
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+    budget: Duration,
+    /// How many slots the budget assumes; usually all that the workers will have
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    budget_slots: u32,
+    /// What durable storage is expected to absorb, until that has been measured
+    #[arg(long, value_name = "RATE", default_value = "100MB/s")]
+    durable_rate: ByteRate,
+    /// Take a worker for lost when it is silent for this long [default: 5s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    worker_timeout: Option<Duration>,
+    /// Also write a file for clients' REGROW_CONFIG
+    #[arg(long, value_name = "FILE")]
+    client_config: Option<PathBuf>,
+}
+
+impl Init {
+    pub(crate) async fn run(self) -> Result<()> {
+        let config = Config {
+            coordinators: self.coordinators.clone(),
+            token_file: std::path::absolute(&self.token_file)?,
+            cluster_dir: None,
+        };
+        let settings = Settings {
+            budget: self.budget,
+            budget_slots: self.budget_slots,
+            durable_rate: self.durable_rate,
+            worker_timeout: self.worker_timeout.unwrap_or_else(Settings::default_worker_timeout),
+        };
+        let create = AdminRequest::Create { coordinators: self.coordinators, settings };
+        let created = Client::from_config(&config)?.admin(&config.coordinators[0], create).await;
+        created.context("cannot create the cluster")?;
+        if let Some(file) = &self.client_config {
+            config.write(file)?;
+        }
+        output::print("The cluster is created. Workers may join it now.")
+    }
+}
+
+#[derive(clap::Args, Debug)]
+pub(crate) struct Drain {
+    /// The worker's name, as `status` shows it
+    node: String,
+}
+
+impl Drain {
+    pub(crate) async fn run(self, client: &Client) -> Result<()> {
+        client.drain(&self.node).await?;
+        output::print(format_args!("{} is drained. Its machine may be turned off.", self.node))
+    }
+}
+
+pub(crate) fn doctor(format: Format) -> Result<()> {
+    regrow_sandbox::Sandbox::start(regrow_sandbox::Config::default())?;
+    format.print(json!({ "ok": true }), "This machine can run tasks.")
+}

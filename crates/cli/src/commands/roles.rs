@@ -1,0 +1,237 @@
+//! `coordinator`, `worker` and `durable`: one node, configured by a TOML file and by flags.
+//!
+//! Each flag is named after its key in the file and is laid over it, so a role's own `Config`
+//! alone decides what is required and what the defaults are.
+
+use std::{
+    fs,
+    io::{self, IsTerminal},
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use regrow_core::{ByteCount, ByteRate};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Serialize, de::DeserializeOwned};
+use toml::{Table, Value};
+use tracing_subscriber::EnvFilter;
+
+use super::exit::BadUsage;
+
+/// The keys whose relative paths start at the folder of the file that holds them.
+const PATH_KEYS: [&str; 4] = ["dir", "token_file", "trace_file", "secret_key_file"];
+
+#[derive(clap::Args, Debug, Serialize)]
+struct NodeFlags {
+    /// A TOML file whose keys are these flags' names, with _ for -. Flags override it
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    config: Option<PathBuf>,
+    /// The node's name, unique in the cluster
+    #[arg(long)]
+    name: Option<String>,
+    /// The address to listen on [default: loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The node's own folder
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// The file that holds the cluster's token; `regrow token` makes one
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args, Debug, Serialize)]
+struct MemberFlags {
+    /// The group of machines that this one may fail with
+    #[arg(long)]
+    rack: Option<String>,
+    /// The address at which others reach this node [default: the one it listens on]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// Record what this node does in a file, to check it afterwards
+    #[arg(long, value_name = "FILE")]
+    trace_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args, Debug, Serialize)]
+pub(crate) struct Coordinator {
+    #[command(flatten)]
+    #[serde(flatten)]
+    node: NodeFlags,
+    #[command(flatten)]
+    #[serde(flatten)]
+    member: MemberFlags,
+    /// The advertised addresses of the cluster's coordinators
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    peers: Option<Vec<String>>,
+}
+
+#[derive(clap::Args, Debug, Serialize)]
+pub(crate) struct Worker {
+    #[command(flatten)]
+    #[serde(flatten)]
+    node: NodeFlags,
+    #[command(flatten)]
+    #[serde(flatten)]
+    member: MemberFlags,
+    /// The advertised addresses of the cluster's coordinators
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    coordinators: Option<Vec<String>>,
+    /// Memory for files, such as 48GiB. A task's heap has its own limit
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteCount>,
+    /// How many tasks to run at once
+    #[arg(long, value_name = "N")]
+    slots: Option<u32>,
+    /// A folder, beside the system's, that recipes may ask to see. Repeatable
+    #[arg(long, value_name = "DIR")]
+    runtime: Option<Vec<PathBuf>>,
+    #[command(flatten, next_help_heading = "Durable storage (in the file: the table [durable])")]
+    durable: StorageFlags,
+}
+
+/// Where durable storage is.
+#[derive(clap::Args, Clone, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct StorageFlags {
+    /// The URL of an S3 endpoint
+    #[arg(long = "durable-endpoint", visible_alias = "durable", value_name = "URL")]
+    pub(crate) endpoint: Option<String>,
+    /// The bucket, which must exist [default: regrow]
+    #[arg(long = "durable-bucket", value_name = "NAME")]
+    pub(crate) bucket: Option<String>,
+    /// The region that requests are signed for
+    #[arg(long = "durable-region", value_name = "NAME")]
+    pub(crate) region: Option<String>,
+    /// The access key [default: regrow]
+    #[arg(long = "durable-access-key", value_name = "KEY")]
+    pub(crate) access_key: Option<String>,
+    /// A file that holds the secret key [default: the cluster's token is the key]
+    #[arg(long = "durable-secret-key-file", value_name = "FILE")]
+    pub(crate) secret_key_file: Option<PathBuf>,
+}
+
+#[derive(clap::Args, Debug, Serialize)]
+pub(crate) struct Durable {
+    #[command(flatten)]
+    #[serde(flatten)]
+    node: NodeFlags,
+    /// What all writers together may write, and all readers read [default: 100MB/s]
+    #[arg(long)]
+    rate: Option<ByteRate>,
+}
+
+impl Coordinator {
+    pub(crate) fn run(self) -> Result<()> {
+        let config = configure(self.node.config.as_deref(), &self)?;
+        become_node();
+        tokio::runtime::Runtime::new()?.block_on(regrow_coordinator::run(config))
+    }
+}
+
+impl Worker {
+    pub(crate) fn run(self) -> Result<()> {
+        let config = configure(self.node.config.as_deref(), &self)?;
+        become_node();
+        regrow_worker::run(config)
+    }
+}
+
+impl Durable {
+    pub(crate) fn run(self) -> Result<()> {
+        let config = configure(self.node.config.as_deref(), &self)?;
+        become_node();
+        tokio::runtime::Runtime::new()?.block_on(regrow_durable::service::run(config))
+    }
+}
+
+/// Starts no thread: a worker has yet to enter its namespaces.
+fn become_node() {
+    let filter = EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| "warn,regrow=info".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
+    log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+
+    // The usual soft limit of 1,024 descriptors is fewer than a large cluster has connections.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("cannot raise the limit on open files: {error}");
+    }
+}
+
+fn configure<Config: DeserializeOwned>(
+    file: Option<&Path>,
+    flags: &impl Serialize,
+) -> Result<Config> {
+    let mut settings = match file {
+        Some(file) => read(file).with_context(|| format!("cannot read {}", file.display()))?,
+        None => Table::new(),
+    };
+    overlay(&mut settings, Table::try_from(flags)?);
+    settings.try_into().map_err(|error: toml::de::Error| {
+        let error = error.to_string().trim_end().replace('\n', " ");
+        BadUsage(format!("{error}. Settings come from flags and from --config FILE; see --help"))
+            .into()
+    })
+}
+
+fn read(file: &Path) -> Result<Table> {
+    let mut settings: Table = fs::read_to_string(file)?.parse()?;
+    anchor_paths(&mut settings, std::path::absolute(file)?.parent().unwrap_or(file));
+    Ok(settings)
+}
+
+fn anchor_paths(settings: &mut Table, folder: &Path) {
+    for (key, value) in settings {
+        match value {
+            Value::Table(inner) => anchor_paths(inner, folder),
+            Value::String(path) if PATH_KEYS.contains(&key.as_str()) => {
+                *path = folder.join(&path).display().to_string();
+            }
+            _ => {}
+        }
+    }
+}
+
+fn overlay(settings: &mut Table, flags: Table) {
+    for (key, flag) in flags {
+        match (settings.get_mut(&key), flag) {
+            (_, Value::Table(flags)) if flags.is_empty() => {}
+            (Some(Value::Table(settings)), Value::Table(flags)) => overlay(settings, flags),
+            (_, flag) => drop(settings.insert(key, flag)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        worker: Worker,
+    }
+
+    #[test]
+    fn flags_override_the_file_key_by_key_and_its_paths_start_at_its_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("worker.toml");
+        let text = "name = 'a'\nslots = 2\ndir = 'data'\n[durable]\nendpoint = 'e'\nbucket = 'b'";
+        fs::write(&file, text).unwrap();
+        let flags = Line::parse_from(["worker", "--slots", "5", "--durable-bucket", "c"]).worker;
+
+        let settings: Table = configure(Some(&file), &flags).unwrap();
+
+        let data = folder.path().join("data").display().to_string();
+        let expected = toml::toml! {
+            name = "a"
+            slots = 5
+            dir = data
+            durable = { endpoint = "e", bucket = "c" }
+        };
+        assert_eq!(settings, expected);
+    }
+}

@@ -1,0 +1,289 @@
+//! `status`: every node, up or down, and the cluster as its leader sees it.
+//!
+//! This is what people run when something is wrong, so it never waits for a leader. It asks each
+//! coordinator directly, and for a local cluster it also looks at the processes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use regrow::local::{Cluster, Role};
+use regrow_client::{Config, Coordinators};
+use regrow_core::{ClusterStatus, ErrorKind, Request, Response, WorkerStatus};
+use regrow_proto::{Token, admin::CoordinatorStatus, control};
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use super::{
+    cluster::open_local,
+    output::{self, Format},
+};
+
+const DESCRIBE_PATIENCE: Duration = Duration::from_secs(2);
+const LEADER_PATIENCE: Duration = Duration::from_secs(5);
+
+/// One line of the list of nodes. A coordinator that does not answer is known by its address alone.
+#[derive(Serialize)]
+struct NodeLine {
+    name: String,
+    role: Role,
+    rack: String,
+    pid: Option<u32>,
+    dir: String,
+    up: bool,
+    leader: bool,
+    address: String,
+    #[serde(flatten)]
+    load: Option<WorkerLoad>,
+    /// Why it is not doing its work, if it is not.
+    condition: Option<String>,
+}
+
+#[derive(Serialize)]
+struct WorkerLoad {
+    memory: regrow_core::ByteCount,
+    memory_used: regrow_core::ByteCount,
+    files: u64,
+    slots: u32,
+    attempts: u32,
+}
+
+pub(crate) async fn run(format: Format) -> Result<()> {
+    let config = Config::discover()?;
+    let token = config.token()?;
+    let local = config.cluster_dir.as_deref().and_then(|dir| open_local(dir).ok());
+
+    let coordinators = describe_all(&config.coordinators, &token).await?;
+    let leader = ask_leader(&coordinators, &token).await;
+    let status = leader.as_ref().map(|(_, status)| status);
+    let mut nodes = coordinators;
+    for node in &mut nodes {
+        // A deposed leader may still claim the title, but it cannot give a status.
+        node.leader = leader.as_ref().is_some_and(|(address, _)| *address == node.address);
+    }
+    nodes.extend(status.iter().flat_map(|status| &status.workers).map(NodeLine::of_worker));
+    if let Some(local) = &local {
+        nodes = with_local_nodes(nodes, local, status.is_some());
+    }
+
+    let warnings = warnings(&nodes, status, local.as_ref());
+    format.print(to_json(&nodes, status, &warnings), to_text(&nodes, status, &warnings))?;
+    if nodes.iter().any(|node| node.up) {
+        Ok(())
+    } else {
+        Err(ErrorKind::TryAgain.because("no node of the cluster is up").into())
+    }
+}
+
+/// The coordinators at `addresses`, and any others that those know of.
+async fn describe_all(addresses: &[String], token: &Token) -> Result<Vec<NodeLine>> {
+    let describe = async |addresses: &[String]| {
+        Coordinators::new(addresses.to_vec(), token.clone()).describe_all(DESCRIBE_PATIENCE).await
+    };
+    let mut answers = describe(addresses).await;
+    let described = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
+    let mut others: Vec<String> = described().flat_map(|it| it.members.clone()).collect();
+    others.retain(|it| !addresses.contains(it) && !described().any(|known| known.address == *it));
+    others.sort();
+    others.dedup();
+    answers.extend(describe(&others).await);
+
+    let line = |(address, answer): (String, regrow_core::Result<_>)| match answer {
+        Ok(status) => Ok(NodeLine::of_coordinator(address, status)),
+        Err(error) if error.is_retryable() => Ok(NodeLine::silent(Role::Coordinator, address)),
+        Err(error) => Err(error.into()),
+    };
+    answers.into_iter().map(line).collect()
+}
+
+async fn ask_leader(coordinators: &[NodeLine], token: &Token) -> Option<(String, ClusterStatus)> {
+    for node in coordinators.iter().filter(|node| node.leader) {
+        let mut client = control::connect(&node.address, token).ok()?;
+        if let Ok(Ok(answer)) = timeout(LEADER_PATIENCE, client.call(Request::Status)).await
+            && let Ok(Response::Status(status)) = answer.into_inner()
+        {
+            return Some((node.address.clone(), *status));
+        }
+    }
+    None
+}
+
+/// Adds what only the launcher knows: nodes that nobody has heard from, and processes that have
+/// died too recently for the leader to have noticed.
+fn with_local_nodes(mut heard: Vec<NodeLine>, local: &Cluster, has_leader: bool) -> Vec<NodeLine> {
+    let mut lines = Vec::new();
+    for node in local.nodes() {
+        let at = heard.iter().position(|it| it.name == node.name || it.address == node.address);
+        let mut line = match at {
+            Some(at) => heard.remove(at),
+            None => NodeLine::silent(node.role, node.address.clone()),
+        };
+        let pid = local.last_pid(node);
+        let is_unheard = node.role == Role::Durable || (node.role == Role::Worker && !has_leader);
+        if local.pid(node).is_none() {
+            (line.up, line.condition) = (false, Some("not running".to_owned()));
+        } else if local.is_paused(node) {
+            (line.up, line.condition) = (false, Some("paused".to_owned()));
+        } else if is_unheard {
+            (line.up, line.condition) = (true, None);
+        } else if node.role == Role::Worker && line.pid != pid {
+            (line.up, line.condition) = (false, Some("joining".to_owned()));
+        }
+        let (name, rack) = (node.name.clone(), node.rack.clone());
+        let dir = local.data_dir(node).display().to_string();
+        lines.push(NodeLine { name, rack, pid, dir, leader: line.leader && line.up, ..line });
+    }
+    lines.extend(heard);
+    lines.sort_by_key(|line| line.role);
+    lines
+}
+
+impl NodeLine {
+    fn silent(role: Role, address: String) -> Self {
+        Self {
+            name: address.clone(),
+            role,
+            rack: String::new(),
+            pid: None,
+            dir: String::new(),
+            up: false,
+            leader: false,
+            address,
+            load: None,
+            condition: Some("silent".to_owned()),
+        }
+    }
+
+    fn of_coordinator(address: String, status: CoordinatorStatus) -> Self {
+        Self {
+            name: status.name,
+            role: Role::Coordinator,
+            rack: status.rack,
+            pid: Some(status.pid),
+            dir: status.dir,
+            up: true,
+            leader: status.is_leader,
+            address,
+            load: None,
+            condition: status.waiting_for,
+        }
+    }
+
+    fn of_worker(worker: &WorkerStatus) -> Self {
+        let WorkerStatus { ref info, up, draining, memory_used, files, attempts } = *worker;
+        let (memory, slots) = (info.memory, info.slots);
+        let condition = if up { draining.then_some("draining") } else { Some("silent") };
+        Self {
+            name: info.peer.name.clone(),
+            role: Role::Worker,
+            rack: info.rack.clone(),
+            pid: Some(info.pid),
+            dir: info.dir.clone(),
+            up,
+            leader: false,
+            address: info.peer.address.clone(),
+            load: Some(WorkerLoad { memory, memory_used, files, slots, attempts }),
+            condition: condition.map(str::to_owned),
+        }
+    }
+
+    fn cells(&self) -> [String; 8] {
+        let state = match (self.up, self.leader, &self.condition) {
+            (true, true, _) => "leader".to_owned(),
+            (true, _, None) => "up".to_owned(),
+            (true, _, Some(_)) if self.role == Role::Coordinator => "waiting".to_owned(),
+            (true, _, Some(condition)) => condition.clone(),
+            (false, _, condition) => format!("DOWN ({})", output::list(condition)),
+        };
+        let load = self.load.as_ref().filter(|_| self.up);
+        [
+            self.name.clone(),
+            self.role.to_string(),
+            self.rack.clone(),
+            state,
+            output::list(self.pid),
+            output::list(load.map(|load| format!("{} / {}", load.memory_used, load.memory))),
+            output::list(load.map(|load| load.files)),
+            output::list(load.map(|load| format!("{} / {}", load.attempts, load.slots))),
+        ]
+    }
+}
+
+fn warnings(
+    nodes: &[NodeLine],
+    status: Option<&ClusterStatus>,
+    local: Option<&Cluster>,
+) -> Vec<String> {
+    let mut warnings = status.map(|status| status.warnings.clone()).unwrap_or_default();
+    if status.is_none() {
+        warnings.push("there is no leader, so nothing is served until there is one".to_owned());
+    }
+    for node in nodes.iter().filter(|node| node.role == Role::Coordinator && node.up) {
+        warnings.extend(node.condition.iter().map(|why| format!("{}: {why}", node.name)));
+    }
+    let down = nodes.iter().filter(|node| !node.up).count();
+    if down > 0 {
+        let remedy = local.map_or(String::new(), |local| {
+            format!("; `regrow up --dir {}` starts any that is not running", local.dir().display())
+        });
+        warnings.push(format!("{down} of {} nodes are down{remedy}", nodes.len()));
+    }
+    warnings
+}
+
+fn to_json(nodes: &[NodeLine], status: Option<&ClusterStatus>, warnings: &[String]) -> Value {
+    let of_leader = |part: fn(&ClusterStatus) -> Value| status.map(part);
+    json!({
+        "nodes": nodes,
+        "serving": status.is_some(),
+        "warnings": warnings,
+        // As text, because many JSON readers round a 64-bit number.
+        "cluster": of_leader(|it| json!(it.cluster.to_string())),
+        "epoch": of_leader(|it| json!(it.epoch)),
+        "settings": of_leader(|it| json!({
+            "budget_s": it.settings.budget.as_secs_f64(),
+            "budget_slots": it.settings.budget_slots,
+            "durable_rate": it.settings.durable_rate,
+            "worker_timeout_s": it.settings.worker_timeout.as_secs_f64(),
+        })),
+        "jobs_running": of_leader(|it| json!(it.jobs_running)),
+        "jobs_queued": of_leader(|it| json!(it.jobs_queued)),
+        "rebuilds_pending": of_leader(|it| json!(it.rebuilds_pending)),
+        "checkpoints": of_leader(|it| json!(it.checkpoints)),
+        "totals": of_leader(|it| json!(it.totals)),
+    })
+}
+
+fn to_text(nodes: &[NodeLine], status: Option<&ClusterStatus>, warnings: &[String]) -> String {
+    let titles = ["NODE", "ROLE", "RACK", "STATE", "PID", "MEMORY", "FILES", "TASKS"];
+    let mut sections = vec![output::titled(titles, nodes.iter().map(NodeLine::cells))];
+    sections.extend(status.map(summary));
+    // Last, where a long list of nodes cannot push them off the screen.
+    let warnings: Vec<_> = warnings.iter().map(|warning| format!("WARNING: {warning}")).collect();
+    sections.extend((!warnings.is_empty()).then(|| warnings.join("\n")));
+    sections.join("\n\n")
+}
+
+fn summary(status: &ClusterStatus) -> String {
+    let ClusterStatus { settings, checkpoints, totals, .. } = status;
+    let budget = format!("{} on {} slots", output::time(settings.budget), settings.budget_slots);
+    let saved = format!("{} tasks, {}", totals.tasks_saved, totals.bytes_saved);
+    let link = format!(
+        "{} written, {} to go, at {}",
+        totals.bytes_checkpointed, checkpoints.backlog, checkpoints.link_rate
+    );
+    let gate = format!("{} tasks held now, {} so far", checkpoints.tasks_held, totals.tasks_held);
+    let lost = format!("{} workers, {} files", totals.workers_lost, totals.files_lost);
+    let rebuilt = format!("{} tasks, {} to go", totals.tasks_rebuilt, status.rebuilds_pending);
+    output::fields([
+        ("cluster", format!("{}, epoch {} (totals start with it)", status.cluster, status.epoch)),
+        ("budget", budget),
+        ("jobs", format!("{} running, {} queued", status.jobs_running, status.jobs_queued)),
+        ("saved", saved),
+        ("checkpoints", link),
+        ("gate", gate),
+        ("evicted", format!("{} copies", totals.files_evicted)),
+        ("lost", lost),
+        ("rebuilt", rebuilt),
+    ])
+}

@@ -1,0 +1,12 @@
+//! The `regrow` binary: every role of a cluster, and the command line of its clients.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+// No runtime is started here: a worker must enter its namespaces while it still has one thread.
+fn main() -> ExitCode {
+    commands::Line::parse().run()
+}
