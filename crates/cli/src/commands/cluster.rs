@@ -1,7 +1,8 @@
 //! `up` and `down`: the command line of the launcher in [`regrow::local`].
 
 use std::{
-    env, io::{self, IsTerminal},
+    env,
+    io::{self, IsTerminal},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -211,7 +212,8 @@ fn announce(cluster: &Cluster) {
         note(format_args!("warning: clients will need REGROW_CONFIG to find it: {error}"));
     }
     // The cluster is up whether or not anyone reads this.
-    let _ = output::print(format_args!("The cluster in {} serves.\n{fields}", cluster.dir().display()));
+    let _ =
+        output::print(format_args!("The cluster in {} serves.\n{fields}", cluster.dir().display()));
 }
 
 /// The signals that ask `up` to stop. Nodes have no terminal, so they get none of these themselves.

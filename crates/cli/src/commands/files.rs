@@ -198,7 +198,9 @@ impl Remove {
         let folder = format!("{}/", path.strip_suffix('/').unwrap_or(path));
         match format!("{folder}-").parse::<FilePath>() {
             Ok(_) => Ok((path.parse().ok(), Some(folder))),
-            Err(_) => Err(BadUsage(format!("{path:?} is not a folder like /bucket or /bucket/key"))),
+            Err(_) => {
+                Err(BadUsage(format!("{path:?} is not a folder like /bucket or /bucket/key")))
+            }
         }
     }
 }

@@ -144,7 +144,8 @@ impl Add {
             return format.show(&client.add_recipe(&self.name, recipe).await?);
         }
         let options = RunOptions { arguments: self.arguments, ..options };
-        let tried = client.register_recipe(&self.name, recipe, &self.samples, self.outputs, &options);
+        let tried =
+            client.register_recipe(&self.name, recipe, &self.samples, self.outputs, &options);
         format.show(&tried.await.map_err(JobError::into_error)?)
     }
 

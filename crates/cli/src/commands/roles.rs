@@ -148,7 +148,8 @@ impl Durable {
 
 /// Starts no thread: a worker has yet to enter its namespaces.
 fn become_node() {
-    let filter = EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| "warn,regrow=info".into());
+    let filter =
+        EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| "warn,regrow=info".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
     log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
 

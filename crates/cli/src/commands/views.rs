@@ -64,7 +64,8 @@ impl View for Lineage {
     }
 
     fn text(&self) -> String {
-        let titles = ["STAGE", "NAME", "READS", "DURABLE", "IN MEMORY", "NEEDED", "CHARGE", "COMMAND"];
+        let titles =
+            ["STAGE", "NAME", "READS", "DURABLE", "IN MEMORY", "NEEDED", "CHARGE", "COMMAND"];
         let row = |stage: &LineageStage| {
             [
                 stage.id.to_string(),
@@ -74,7 +75,11 @@ impl View for Lineage {
                 format!("{}/{}", stage.files_in_memory, stage.files),
                 stage.tasks_needed.to_string(),
                 time(stage.charge),
-                if stage.recipe.is_some() { shell_words(&stage.command) } else { "(upload)".into() },
+                if stage.recipe.is_some() {
+                    shell_words(&stage.command)
+                } else {
+                    "(upload)".into()
+                },
             ]
         };
         format!("{}\n\n{}", self.file.text(), titled(titles, self.stages.iter().map(row)))
@@ -83,7 +88,8 @@ impl View for Lineage {
 
 impl View for Explanation {
     fn json(&self) -> Value {
-        let rebuild = self.rebuild.iter().map(|(name, tasks)| json!({"stage": name, "tasks": tasks}));
+        let rebuild =
+            self.rebuild.iter().map(|(name, tasks)| json!({"stage": name, "tasks": tasks}));
         json!({
             "file": self.file.as_ref().map(View::json),
             "rebuild": Value::from_iter(rebuild),

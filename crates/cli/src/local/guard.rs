@@ -37,10 +37,12 @@ impl Deref for Guard {
     }
 }
 
-/// A `regrow down` that waits for the end of a pipe which only the owner holds. Unlike a
+/// The part of a [`Guard`] that takes the cluster down, for a cluster that something else starts.
+///
+/// It is a `regrow down` that waits for the end of a pipe which only the owner holds. Unlike a
 /// parent-death signal, that survives the owner's threads and covers nodes that others restarted.
 #[derive(Debug)]
-struct Watchdog {
+pub struct Watchdog {
     process: Process,
     lifeline: Option<PipeWriter>,
 }
@@ -48,7 +50,8 @@ struct Watchdog {
 impl Watchdog {
     const PATIENCE: Duration = Duration::from_secs(180);
 
-    fn start(binary: &Path, dir: &Path) -> Result<Self> {
+    /// Watches over `dir`, which need not hold a cluster yet.
+    pub fn start(binary: &Path, dir: &Path) -> Result<Self> {
         let (end, lifeline) = io::pipe()?;
         let mut command = Command::new(binary);
         command.args(["down", "--when-stdin-ends", "--dir"]).arg(dir);

@@ -36,5 +36,5 @@ mod process;
 mod serving;
 
 pub use cluster::Cluster;
-pub use guard::Guard;
+pub use guard::{Guard, Watchdog};
 pub use plan::{Node, Options, Role};

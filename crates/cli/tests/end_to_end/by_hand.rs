@@ -1,0 +1,70 @@
+//! A cluster as real machines run it: each role started alone, then `init`.
+
+use std::{
+    net::TcpListener,
+    process::{Child, Stdio},
+};
+
+use crate::harness::{User, eventually, finish, items};
+
+/// A node that is killed when this is dropped.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn roles_started_from_flags_and_files_make_a_cluster() {
+    // Nothing else binds or connects from this address, so its free ports stay free.
+    const HOST: &str = "127.0.77.1";
+    let listeners = [(); 5].map(|()| TcpListener::bind((HOST, 0)).unwrap());
+    let [first, second, third, storage, worker] = listeners.map(|it| it.local_addr().unwrap());
+    let peers = format!("{first},{second},{third}");
+    let user = User::new();
+    let start = |line: String| {
+        let mut command = user.command(&line);
+        Running(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    user.regrow("token token").succeeds();
+    user.regrow("token token").fails(1, &["exists"]);
+
+    let _coordinators = [(1, first), (2, second), (3, third)].map(|(number, address)| {
+        start(format!(
+            "coordinator --name c{number} --rack r{number} --dir c{number} --token-file token \
+             --listen {address} --peers {peers}"
+        ))
+    });
+    let _storage = start(format!("durable --dir s3 --token-file token --listen {storage}"));
+    user.write(
+        "etc/worker.toml",
+        format!(
+            "name = 'from-the-file'\ndir = '../w'\ntoken_file = '../token'\nmemory = '128MiB'\n\
+             coordinators = ['{first}', '{second}', '{third}']\n\
+             [durable]\nendpoint = 'http://{storage}'"
+        ),
+    );
+    // The same address, written so that it can be told from the one listened on.
+    let advertised = format!("{HOST}:0{}", worker.port());
+    let _worker = start(format!(
+        "worker --config etc/worker.toml --name w --listen {worker} --advertise {advertised}"
+    ));
+    let init = format!("init --coordinators {peers} --token-file token --budget-slots 1");
+    user.regrow(&format!("{init} --client-config client.toml")).succeeds();
+
+    let regrow = |line| finish(user.command(line).env("REGROW_CONFIG", "client.toml")).succeeds();
+    let nodes = || items(&regrow("status --json").json()["nodes"]).to_vec();
+    eventually("the worker has joined", || nodes().iter().any(|node| node["role"] == "worker"));
+    let nodes = nodes();
+    assert_eq!(nodes.iter().map(|it| &it["name"]).collect::<Vec<_>>(), ["c1", "c2", "c3", "w"]);
+    assert_eq!(nodes[3]["address"], advertised);
+    user.write("words", "b\na\n");
+    regrow("put words /b/words");
+    regrow("run --in /b/words --out /b/sorted -- sort -o {out} {in}");
+
+    user.regrow(&init).succeeds();
+    assert_eq!(regrow("cat /b/sorted").text(), "a\nb\n", "a second init must change nothing");
+}

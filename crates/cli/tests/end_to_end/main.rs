@@ -1,0 +1,16 @@
+//! The real binary on real clusters. Each test has a cluster of its own.
+//!
+//! This is one test binary because each would link RocksDB again.
+
+#![expect(clippy::unwrap_used, reason = "a helper that panics fails its test")]
+
+mod bad_input;
+mod by_hand;
+mod failures;
+mod files;
+mod harness;
+mod interface;
+mod isolation;
+mod jobs;
+mod launcher;
+mod pipeline;
