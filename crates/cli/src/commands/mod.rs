@@ -152,7 +152,7 @@ impl Line {
 impl ClientCommand {
     async fn run(self, format: Format, patience: Option<Duration>) -> Result<()> {
         let config = Config::discover()?;
-        let mut client = Client::from_config(&config)?;
+        let mut client = Client::from_config(&config)?.on_wait(progress::tell_why_waiting());
         if let Some(limit) = patience {
             let patience = Patience { answer: limit, rebuild: limit, ..client.patience() };
             client = client.with_patience(patience);

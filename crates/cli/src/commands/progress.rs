@@ -1,13 +1,20 @@
-//! Progress bars. They are drawn on stderr, only if that is a terminal, and only for long work.
+//! Progress bars and reasons for waiting: on stderr, only on a terminal, and only for long work.
 
-use std::time::{Duration, Instant};
+use std::{
+    io::{self, IsTerminal},
+    sync::{Mutex, PoisonError},
+    time::{Duration, Instant},
+};
 
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use regrow_client::Progress;
-use regrow_core::JobInfo;
+use regrow_core::{Error, JobInfo};
+
+use super::output::note;
 
 /// Work that ends sooner shows no bar at all.
 const QUIET: Duration = Duration::from_millis(500);
+const REMINDER: Duration = Duration::from_secs(10);
 
 /// A bar that leaves nothing on the screen once it is dropped.
 pub(crate) struct Bar {
@@ -60,5 +67,17 @@ impl Bar {
 impl Drop for Bar {
     fn drop(&mut self) {
         self.bar.finish_and_clear();
+    }
+}
+
+/// Says why a command is taking long, every so often.
+pub(crate) fn tell_why_waiting() -> impl Fn(&Error) + Send + Sync {
+    let last_told: Mutex<Option<Instant>> = Mutex::default();
+    move |why| {
+        let mut last_told = last_told.lock().unwrap_or_else(PoisonError::into_inner);
+        if io::stderr().is_terminal() && last_told.is_none_or(|at| at.elapsed() > REMINDER) {
+            *last_told = Some(Instant::now());
+            note(format_args!("waiting: {why}"));
+        }
     }
 }

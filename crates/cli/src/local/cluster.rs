@@ -203,7 +203,7 @@ impl Cluster {
             serving::await_coordinators(self)?;
             self.start_missing(&self.role(Role::Worker))?;
             serving::await_all(self)?;
-            let config = node_config::of_clients(&self.folder, &self.plan)?;
+            let config = node_config::of_clients(&self.folder, &self.plan);
             folder::write_toml(&self.folder.client_config(), &config)
         };
         let outcome = attempt();

@@ -1,48 +1,62 @@
 //! Turns the plan into each node's own configuration file, and the clients'.
 
 use anyhow::Result;
-use toml::{Table, Value};
+use regrow_durable::Target;
 
 use super::{Node, Role, folder::Folder, plan::Plan};
 
 const HEADER: &str = "# Written from cluster.toml each time this node starts. Edits are lost.\n";
 
 pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<String> {
-    let options = &plan.options;
-    let mut config = Table::new();
-    let mut set = |key: &str, value: Value| config.insert(key.to_owned(), value);
-    set("name", node.name.clone().into());
-    set("listen", node.address.clone().into());
-    set("dir", Value::try_from(folder.data(node))?);
-    set("token_file", Value::try_from(folder.token())?);
-    if node.role != Role::Durable {
-        set("rack", node.rack.clone().into());
-        if options.trace {
-            set("trace_file", Value::try_from(folder.trace(node))?);
-        }
-    }
-    match node.role {
-        Role::Durable => set("rate", Value::try_from(options.durable_rate)?),
-        Role::Coordinator => set("peers", plan.addresses(Role::Coordinator).into()),
-        Role::Worker => {
-            set("coordinators", plan.addresses(Role::Coordinator).into());
-            set("memory", Value::try_from(options.memory)?);
-            set("slots", options.slots.into());
-            set("runtime", Value::try_from(&options.runtime)?);
-            let endpoint = format!("http://{}", plan.addresses(Role::Durable).concat());
-            match &options.storage {
-                Some(storage) => set("durable", Value::try_from(storage)?),
-                None => set("durable", toml::toml! { endpoint = endpoint }.into()),
-            }
-        }
+    let (name, rack, options) = (node.name.clone(), node.rack.clone(), &plan.options);
+    let (dir, token_file) = (folder.data(node), folder.token());
+    let trace_file = options.trace.then(|| folder.trace(node));
+    let coordinators = plan.addresses(Role::Coordinator);
+    let config = match node.role {
+        Role::Coordinator => toml::to_string(&regrow_coordinator::Config {
+            name,
+            rack,
+            listen: node.address.clone(),
+            advertise: None,
+            dir,
+            token_file,
+            peers: coordinators,
+            trace_file,
+        }),
+        Role::Worker => toml::to_string(&regrow_worker::Config {
+            name,
+            rack,
+            listen: node.address.parse()?,
+            advertise: None,
+            dir,
+            token_file,
+            coordinators,
+            memory: options.memory,
+            slots: options.slots,
+            durable: storage(plan),
+            runtime: options.runtime.clone(),
+            trace_file,
+        }),
+        Role::Durable => toml::to_string(&regrow_durable::service::Config {
+            name,
+            listen: node.address.parse()?,
+            dir,
+            rate: options.durable_rate,
+            token_file,
+        }),
     };
-    Ok(format!("{HEADER}{config}"))
+    Ok(format!("{HEADER}{}", config?))
 }
 
-pub(super) fn of_clients(folder: &Folder, plan: &Plan) -> Result<Table> {
-    let mut config = Table::new();
-    config.insert("coordinators".into(), plan.addresses(Role::Coordinator).into());
-    config.insert("token_file".into(), Value::try_from(folder.token())?);
-    config.insert("cluster_dir".into(), Value::try_from(&folder.0)?);
-    Ok(config)
+pub(super) fn of_clients(folder: &Folder, plan: &Plan) -> regrow_client::Config {
+    regrow_client::Config {
+        coordinators: plan.addresses(Role::Coordinator),
+        token_file: folder.token(),
+        cluster_dir: Some(folder.0.clone()),
+    }
+}
+
+fn storage(plan: &Plan) -> Target {
+    let bundled = || Target::bundled(format!("http://{}", plan.addresses(Role::Durable).concat()));
+    plan.options.storage.clone().unwrap_or_else(bundled)
 }
