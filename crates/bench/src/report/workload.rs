@@ -32,7 +32,7 @@ pub(crate) fn print_workload(
         graph_rows(&plan.workload),
         sharing_rows(&plan.workload, run),
         task_rows(&plan.workload, run),
-        vec![compression_row(plan, run)?],
+        vec![compression_row(plan, run)?, busy_row(plan, run)],
         setting_rows(ratios, options),
     ];
     super::print_table(&["workload", "asked", "realised"], rows.concat(), CellAlignment::Left);
@@ -139,6 +139,13 @@ fn compression_row(plan: &Plan, run: &Run) -> Result<Row> {
         lz4_ratio(Format::Text)?,
     );
     Ok(row("incompressible", "half", realised))
+}
+
+/// The rest is the baseline's own overhead and the run's tail: all that a better one could win.
+fn busy_row(plan: &Plan, run: &Run) -> Row {
+    let busy: Duration = run.tasks.iter().map(TaskRecord::time).sum();
+    let share = busy.div_duration_f64(run.outcome.elapsed) / plan.slots as f64;
+    row("no store's slots in tasks", "nearly always", format!("{:.1}%", 100.0 * share))
 }
 
 fn setting_rows(ratios: Ratios, options: &Options) -> Vec<Row> {
