@@ -4,6 +4,7 @@ mod cluster;
 mod exit;
 mod files;
 mod jobs;
+mod members;
 mod operate;
 mod output;
 mod progress;
@@ -129,6 +130,9 @@ enum ClientCommand {
     Job(jobs::Command),
     /// Move everything off a worker, and retire it
     Drain(operate::Drain),
+    /// Add, remove or replace a coordinator
+    #[command(subcommand)]
+    Members(members::Command),
 }
 
 impl Line {
@@ -178,6 +182,7 @@ impl ClientCommand {
             Self::Submit(submit) => submit.run(client, format).await,
             Self::Job(command) => command.run(client, format).await,
             Self::Drain(drain) => drain.run(client).await,
+            Self::Members(command) => command.run(client, format).await,
         }
     }
 }

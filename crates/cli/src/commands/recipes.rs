@@ -35,7 +35,7 @@ struct ProgramFlags {
     #[arg(long, value_name = "N")]
     processes: Option<u32>,
     /// The program and its arguments
-    #[arg(last = true, required = true, value_name = "PROGRAM")]
+    #[arg(last = true, required = true, value_name = "PROGRAM", help_heading = "Arguments")]
     command: Vec<String>,
 }
 

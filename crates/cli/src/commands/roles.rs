@@ -6,7 +6,6 @@
 use std::{
     fs,
     io::{self, IsTerminal},
-    net::SocketAddr,
     path::{Path, PathBuf},
 };
 
@@ -32,8 +31,8 @@ struct NodeFlags {
     #[arg(long)]
     name: Option<String>,
     /// The address to listen on [default: loopback]
-    #[arg(long, value_name = "IP:PORT")]
-    listen: Option<SocketAddr>,
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    listen: Option<String>,
     /// The node's own folder
     #[arg(long)]
     dir: Option<PathBuf>,

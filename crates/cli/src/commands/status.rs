@@ -37,6 +37,8 @@ struct NodeLine {
     load: Option<WorkerLoad>,
     /// Why it is not doing its work, if it is not.
     condition: Option<String>,
+    #[serde(skip)]
+    warnings: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -151,6 +153,7 @@ impl NodeLine {
             address,
             load: None,
             condition: Some("silent".to_owned()),
+            warnings: Vec::new(),
         }
     }
 
@@ -166,6 +169,7 @@ impl NodeLine {
             address,
             load: None,
             condition: status.waiting_for,
+            warnings: status.warnings,
         }
     }
 
@@ -184,6 +188,8 @@ impl NodeLine {
             address: info.peer.address.clone(),
             load: Some(WorkerLoad { memory, memory_used, files, slots, attempts }),
             condition: condition.map(str::to_owned),
+            // The leader has these among its own.
+            warnings: Vec::new(),
         }
     }
 
@@ -219,7 +225,8 @@ fn warnings(
         warnings.push("there is no leader, so nothing is served until there is one".to_owned());
     }
     for node in nodes.iter().filter(|node| node.role == Role::Coordinator && node.up) {
-        warnings.extend(node.condition.iter().map(|why| format!("{}: {why}", node.name)));
+        let own = node.condition.iter().chain(&node.warnings);
+        warnings.extend(own.map(|why| format!("{}: {why}", node.name)));
     }
     let down = nodes.iter().filter(|node| !node.up).count();
     if down > 0 {

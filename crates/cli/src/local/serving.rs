@@ -100,7 +100,7 @@ async fn caught_up_leader(cluster: &Cluster, token: &Token) -> Check<Node> {
 async fn joined_workers(leader: Node, token: &Token) -> Check<HashSet<(String, Option<u32>)>> {
     let answer = ask(&leader, async {
         let mut client = control::connect(&leader.address, token)?;
-        Ok(client.call(Request::Status).await.map_err(|it| anyhow!("{}", it.message()))?)
+        client.call(Request::Status).await.map_err(|it| anyhow!("{}", it.message()))
     });
     match answer.await?.into_inner() {
         Ok(Response::Status(status)) => {

@@ -21,8 +21,9 @@ impl Drop for Running {
 fn roles_started_from_flags_and_files_make_a_cluster() {
     // Nothing else binds or connects from this address, so its free ports stay free.
     const HOST: &str = "127.0.77.1";
-    let listeners = [(); 5].map(|()| TcpListener::bind((HOST, 0)).unwrap());
-    let [first, second, third, storage, worker] = listeners.map(|it| it.local_addr().unwrap());
+    let listeners = [(); 6].map(|()| TcpListener::bind((HOST, 0)).unwrap());
+    let [first, second, third, spare, storage, worker] =
+        listeners.map(|it| it.local_addr().unwrap());
     let peers = format!("{first},{second},{third}");
     let user = User::new();
     let start = |line: String| {
@@ -32,12 +33,13 @@ fn roles_started_from_flags_and_files_make_a_cluster() {
     user.regrow("token token").succeeds();
     user.regrow("token token").fails(1, &["exists"]);
 
-    let _coordinators = [(1, first), (2, second), (3, third)].map(|(number, address)| {
-        start(format!(
-            "coordinator --name c{number} --rack r{number} --dir c{number} --token-file token \
+    let _coordinators =
+        [(1, first), (2, second), (3, third), (4, spare)].map(|(number, address)| {
+            start(format!(
+                "coordinator --name c{number} --rack r{number} --dir c{number} --token-file token \
              --listen {address} --peers {peers}"
-        ))
-    });
+            ))
+        });
     let _storage = start(format!("durable --dir s3 --token-file token --listen {storage}"));
     user.write(
         "etc/worker.toml",
@@ -55,7 +57,8 @@ fn roles_started_from_flags_and_files_make_a_cluster() {
     let init = format!("init --coordinators {peers} --token-file token --budget-slots 1");
     user.regrow(&format!("{init} --client-config client.toml")).succeeds();
 
-    let regrow = |line| finish(user.command(line).env("REGROW_CONFIG", "client.toml")).succeeds();
+    let regrow =
+        |line: &str| finish(user.command(line).env("REGROW_CONFIG", "client.toml")).succeeds();
     let nodes = || items(&regrow("status --json").json()["nodes"]).to_vec();
     eventually("the worker has joined", || nodes().iter().any(|node| node["role"] == "worker"));
     let nodes = nodes();
@@ -67,4 +70,8 @@ fn roles_started_from_flags_and_files_make_a_cluster() {
 
     user.regrow(&init).succeeds();
     assert_eq!(regrow("cat /b/sorted").text(), "a\nb\n", "a second init must change nothing");
+
+    let members = regrow(&format!("members replace {third} {spare} --json")).json().to_string();
+    assert!(members.contains(&spare.to_string()) && !members.contains(&third.to_string()));
+    assert_eq!(regrow("cat /b/sorted").text(), "a\nb\n");
 }

@@ -215,3 +215,39 @@ fn a_drained_worker_can_be_turned_off_with_nothing_to_regrow() {
     SHORT.assert_result(&site, "/b");
     assert_eq!(total(&site, "tasks_rebuilt"), 0);
 }
+
+#[test]
+fn up_again_refills_a_coordinator_and_a_worker_whose_disks_were_emptied() {
+    let site = Site::up("");
+    site.put("/b/kept", "kept");
+    let rack = site.cluster.rack(&site.cluster.leader().unwrap().unwrap().rack);
+    site.cluster.kill(&rack).unwrap();
+    for node in &rack {
+        std::fs::remove_dir_all(site.cluster.data_dir(node)).unwrap();
+    }
+    site.up_again();
+
+    // Without the refilled coordinator's vote there would now be no majority.
+    let coordinators = site.cluster.role(Role::Coordinator).into_iter();
+    let others: Vec<Node> = coordinators.filter(|node| !rack.contains(node)).collect();
+    site.cluster.kill(&others[..1]).unwrap();
+    site.put("/b/more", "more");
+    assert_eq!(site.text("/b/kept"), "kept");
+}
+
+#[test]
+fn restarted_coordinators_wait_for_a_missing_one_until_an_operator_overrides_it() {
+    let site = Site::up("");
+    site.put("/b/kept", "kept");
+    let coordinators = site.cluster.role(Role::Coordinator);
+    site.cluster.kill(&coordinators).unwrap();
+    site.cluster.start(&coordinators[..2]).unwrap();
+
+    site.regrow("--patience 3s cat /b/kept").fails(75, &[]);
+    eventually("status says who is waited for", || {
+        site.json("status")["warnings"].to_string().contains(&coordinators[2].address)
+    });
+    site.regrow("members force-start").fails(2, &["--accept-data-loss"]);
+    site.regrow("members force-start --accept-data-loss").succeeds();
+    assert_eq!(site.text("/b/kept"), "kept");
+}
