@@ -94,6 +94,7 @@ impl Coordinator for FakeCoordinator {
             is_leader: self.claims_to_lead.load(Ordering::SeqCst),
             members: Vec::new(),
             waiting_for: None,
+            warnings: Vec::new(),
         })))
     }
 }
