@@ -68,9 +68,7 @@ impl Ready {
     ) -> Result<(Success, Vec<Arc<FileCopy>>), Outcome> {
         let idle = self.worker.attempts.idle_slots.lock().pop();
         let mut slot = idle.map_or_else(|| Slot::start(&self.worker), Ok)?;
-        let start = SystemTime::now();
         let run = self.run(&mut slot);
-        self.timings.ran = Some((start, SystemTime::now()));
         self.inputs = Needs::default();
         match slot.workspace.clear() {
             Ok(()) => self.worker.attempts.idle_slots.lock().push(slot),
@@ -107,13 +105,16 @@ impl Ready {
     }
 
     fn run_once(&mut self, slot: &mut Slot, launch: &Spec) -> Result<Run, Outcome> {
+        let start = self.timings.ran.map_or_else(SystemTime::now, |(start, _)| start);
         let task = slot.sandbox.spawn(launch).map_err(|error| match error {
             regrow_sandbox::Error::RuntimeNotAllowed(_) => {
                 Outcome::Failed { why: error.to_string(), stderr: String::new() }
             }
             _ => aborted(error),
         })?;
-        let exit = self.watch().until_exit(task, &slot.workspace)?;
+        let exit = self.watch().until_exit(task, &slot.workspace);
+        self.timings.ran = Some((start, SystemTime::now()));
+        let exit = exit?;
         self.timings.run_time = exit.run_time;
         let outputs = if exit.status.is_success() {
             slot.workspace.take_outputs(&self.worker.tmpfs, self.spec.outputs).map_err(aborted)?

@@ -16,7 +16,7 @@ pub(super) struct Timings {
     /// From the arrival of the command to the start of the program. It includes `fetching`.
     pub(super) waiting: Duration,
     pub(super) fetching: Duration,
-    /// When the program held its slot, if it came to that.
+    /// From the first start of the program to its last end, if it came to that.
     pub(super) ran: Option<(SystemTime, SystemTime)>,
     /// As the leader is told it: without pauses and the sandbox's setup.
     pub(super) run_time: Duration,

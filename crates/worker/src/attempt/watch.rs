@@ -65,8 +65,14 @@ impl Watch<'_> {
                     self.claim.reservation.set_unspent(self.claim.estimate.saturating_sub(usage));
                     if self.lacking(usage) > ByteCount::ZERO {
                         task.pause();
-                        self.make_room(usage)?;
-                        task.resume();
+                        match self.make_room(usage) {
+                            Ok(()) => task.resume(),
+                            Err(Outcome::Outgrew { wanted }) => {
+                                let had = workspace.usage() + self.kill(task);
+                                return Err(Outcome::Outgrew { wanted: wanted.max(had) });
+                            }
+                            Err(outcome) => return Err(outcome),
+                        }
                         last_look = Instant::now();
                     }
                 }
@@ -86,6 +92,13 @@ impl Watch<'_> {
             return Ok(());
         }
         self.make_room(outputs.footprint)
+    }
+
+    /// Gives the memory that the task's death freed: that of files which it had unlinked.
+    fn kill(&self, task: Running<'_>) -> ByteCount {
+        let before = self.worker.tmpfs.used();
+        drop(task);
+        before.saturating_sub(self.worker.tmpfs.used())
     }
 
     fn interval(&self) -> Duration {
