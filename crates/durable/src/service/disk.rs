@@ -223,10 +223,13 @@ impl Disk {
                 } else {
                     fs::remove_file(&path)
                 };
-                match gone {
-                    Err(error) if error.kind() != io::ErrorKind::NotFound => Err(disk_error(error)),
-                    _ => Ok(drop(objects.remove(key))),
+                if let Err(error) = gone
+                    && error.kind() != io::ErrorKind::NotFound
+                {
+                    return Err(disk_error(error));
                 }
+                objects.remove(key);
+                Ok(())
             })
         });
         let synced = self.sync_then_remove(bucket, deleted);
