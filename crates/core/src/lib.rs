@@ -4,7 +4,9 @@
 //! ambient randomness, and knows no wire format, so the coordinator and the simulator drive the
 //! very same code.
 
+mod catalog;
 mod event;
+mod graph;
 mod leader;
 mod message;
 mod model;

@@ -1,12 +1,80 @@
-//! The leader's state and its event loop.
+//! The leader's state and its event loop. Each submodule adds one topic to [`Core`].
+//!
+//! An event changes what is known and notes what must be looked at again. The looking happens in
+//! [`Core::take_batch`], from work lists, so no decision recurses and each is made once for a
+//! whole batch of events.
 
-use std::time::Duration;
+mod checkpointer;
+mod collector;
+mod commit;
+mod copies;
+mod dispatch;
+mod drain;
+mod eviction;
+mod explain;
+mod jobs;
+mod link;
+mod namespace;
+mod placement;
+mod plan;
+mod reads;
+mod recipes;
+mod recovery;
+mod requests;
+mod results;
+mod runs;
+mod sessions;
+mod status;
+mod uploads;
 
-use crate::{Batch, ClusterId, Epoch, Event, Settings, Store, Write, policy::CutPolicy};
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use crate::{
+    Action, Batch, ClusterId, Command, Epoch, Event, Fact, FileId, JobId, Moment, RequestId,
+    SessionId, Settings, StageId, Store, TaskId, Totals, Write,
+    catalog::{self, Catalog, ClusterRecord, Counters, keys},
+    graph::Graph,
+    policy::CutPolicy,
+};
+
+/// How many expired records one tick deletes at most.
+const EXPIRIES_PER_TICK: usize = 4096;
 
 /// One leader's view of the cluster, from its election until it is deposed.
 pub struct Core {
-    batch: Batch,
+    cluster: ClusterId,
+    epoch: Epoch,
+    settings: Settings,
+    counters: Counters,
+    /// When this leader took over.
+    started: Moment,
+    now: Moment,
+    /// Numbers the attempts, objects and timers of this epoch.
+    sequence: u64,
+    catalog: Catalog,
+    graph: Graph,
+    recipes: recipes::Recipes,
+    jobs: jobs::Jobs,
+    runs: runs::Runs,
+    workers: sessions::Workers,
+    placement: placement::Placement,
+    checkpointer: checkpointer::Checkpointer,
+    link: link::Link,
+    collector: collector::Collector,
+    clients: requests::Clients,
+    timers: BTreeMap<(Moment, u64), Timer>,
+    totals: Totals,
+    actions: Vec<Action>,
+}
+
+/// Something to do later. Each checks, when it fires, whether it still applies.
+enum Timer {
+    Deadline(RequestId),
+    LeaseEnds(FileId),
+    Retry(TaskId),
+    WriteThrough(TaskId),
+    PlanCut(JobId),
+    UploadAbandoned(StageId),
 }
 
 impl Core {
@@ -14,34 +82,137 @@ impl Core {
     pub const TICK: Duration = Duration::from_millis(50);
 
     /// The writes that make an empty store into a new cluster.
-    pub fn create(_cluster: ClusterId, _settings: &Settings) -> Vec<Write> {
-        vec![Write { key: b"C".to_vec(), value: Some(Vec::new()) }]
+    pub fn create(cluster: ClusterId, settings: &Settings) -> Vec<Write> {
+        let settings = settings.clone();
+        let record = ClusterRecord { format: catalog::FORMAT, id: cluster, settings };
+        vec![Write { key: keys::cluster().bytes, value: Some(catalog::encode(&record)) }]
     }
 
     /// Takes over a cluster. `store` must have applied everything that any earlier leader
     /// committed. Gives none if the store is empty, that is, if no cluster has been created.
     pub fn recover(
         store: Box<dyn Store>,
-        _epoch: Epoch,
-        _policy: Box<dyn CutPolicy>,
+        epoch: Epoch,
+        policy: Box<dyn CutPolicy>,
     ) -> Option<Self> {
-        store.get(b"C").map(|_| Self { batch: Batch::default() })
+        let catalog = Catalog::new(store);
+        let ClusterRecord { format, id: cluster, settings } = catalog.get(&keys::cluster())?;
+        assert_eq!(format, catalog::FORMAT, "this catalog was written by another version");
+        let counters = catalog.get(&keys::counters()).unwrap_or_default();
+        let now = counters.now;
+        let mut core = Self {
+            graph: Graph::new(settings.clone(), recipes::quarantined(&catalog)),
+            workers: sessions::Workers::recover(&catalog, now),
+            collector: collector::Collector::recover(&catalog, now),
+            checkpointer: checkpointer::Checkpointer::new(policy),
+            link: link::Link::new(&settings),
+            recipes: Default::default(),
+            jobs: Default::default(),
+            runs: Default::default(),
+            placement: Default::default(),
+            clients: Default::default(),
+            timers: BTreeMap::new(),
+            totals: Totals::default(),
+            actions: Vec::new(),
+            sequence: 0,
+            started: now,
+            now,
+            cluster,
+            epoch,
+            settings,
+            counters,
+            catalog,
+        };
+        core.resume_jobs();
+        Some(core)
     }
 
     /// Takes in one event, `elapsed` after [`Core::recover`] by a clock that never goes back.
-    pub fn handle(&mut self, _elapsed: Duration, event: Event) {
-        if let Event::Request(id, _) = event {
-            self.batch.actions.push(crate::Action::Reply(id, Ok(crate::Response::Done)));
+    pub fn handle(&mut self, elapsed: Duration, event: Event) {
+        self.now = self.now.max(self.started + elapsed);
+        match event {
+            Event::Request(id, request) => self.on_request(id, *request),
+            Event::Report(session, report) => self.on_report(session, report),
+            Event::SessionEnded(session) => self.lose_session(session),
+            Event::Applied(batch) => self.catalog.applied(batch),
+            Event::Tick => self.on_tick(),
         }
     }
 
     /// Makes the decisions that are best made once for many events, and gives all the output
     /// since the last call, if there is any.
     pub fn take_batch(&mut self) -> Option<Batch> {
-        let number = self.batch.number + 1;
-        (!self.batch.actions.is_empty()).then(|| Batch {
-            number,
-            ..std::mem::replace(&mut self.batch, Batch { number, ..Batch::default() })
-        })
+        self.regrow_lost_files();
+        self.run_checkpointer();
+        self.collect_garbage();
+        self.place_runs();
+        self.make_room();
+        self.send_deletions();
+        if self.catalog.has_writes() {
+            self.counters.now = self.now;
+            self.catalog.put(keys::counters(), &self.counters);
+        } else if self.actions.is_empty() {
+            return None;
+        }
+        let (number, writes) = self.catalog.take_writes();
+        Some(Batch { number, writes, actions: mem::take(&mut self.actions) })
+    }
+
+    fn on_tick(&mut self) {
+        while let Some(due) = self.timers.first_entry().filter(|due| due.key().0 <= self.now) {
+            match due.remove() {
+                Timer::Deadline(request) => self.on_deadline(request),
+                Timer::LeaseEnds(file) => self.release_reader(file),
+                Timer::Retry(task) => self.retry(task),
+                Timer::WriteThrough(task) => self.checkpointer.write_through(task),
+                Timer::PlanCut(job) => self.resume_cutting(job),
+                Timer::UploadAbandoned(stage) => self.abandon_upload(stage),
+            }
+        }
+        self.check_workers();
+        self.recall_queued_attempts();
+        self.continue_drains();
+        self.recheck_gate();
+        self.sweep();
+        self.catalog.expire(self.now, EXPIRIES_PER_TICK);
+    }
+
+    fn after(&mut self, delay: Duration, timer: Timer) {
+        let key = (self.now + delay, self.next_sequence());
+        self.timers.insert(key, timer);
+    }
+
+    fn next_sequence(&mut self) -> u64 {
+        self.sequence += 1;
+        self.sequence
+    }
+
+    fn next_stage_id(&mut self) -> StageId {
+        self.counters.last_stage.0 += 1;
+        self.counters.last_stage
+    }
+
+    /// Makes a stage resident. False if there is no such stage.
+    fn load(&mut self, stage: StageId) -> bool {
+        self.graph.load(&self.catalog, stage, self.now)
+    }
+
+    fn save_status(&mut self, stage: StageId) {
+        self.catalog.put(keys::status(stage), &self.graph[stage].status);
+    }
+
+    fn command(&mut self, session: SessionId, command: Command) {
+        // Drops come in runs for one worker, and one message is cheaper than many.
+        if let Command::Drop(more) = &command
+            && let Some(Action::Command(to, Command::Drop(files))) = self.actions.last_mut()
+            && *to == session
+        {
+            return files.extend(more);
+        }
+        self.actions.push(Action::Command(session, command));
+    }
+
+    fn announce(&mut self, fact: Fact) {
+        self.actions.push(Action::Announce(fact));
     }
 }

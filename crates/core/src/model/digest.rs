@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, str::FromStr};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use super::{ByteCount, Content};
+use super::{ByteCount, Content, Seed};
 
 /// Files are verified in chunks of this size, so that a range can be checked without the rest.
 pub const CHUNK_SIZE: usize = 256 << 10;
@@ -105,6 +105,12 @@ impl ContentHash {
     /// The hash of `bytes`.
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
+    }
+}
+
+impl From<ContentHash> for Seed {
+    fn from(hash: ContentHash) -> Self {
+        Self(u64::from_le_bytes(std::array::from_fn(|at| hash.0[at])))
     }
 }
 

@@ -4,6 +4,7 @@ mod digest;
 mod error;
 mod file;
 mod ids;
+mod interpreter;
 mod job;
 mod path;
 mod recipe;

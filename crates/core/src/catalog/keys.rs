@@ -1,0 +1,157 @@
+//! The catalog's tables. A key starts with its table's tag, and numbers in it are big-endian so
+//! that keys sort as they do.
+
+use std::marker::PhantomData;
+
+use super::records::*;
+use crate::{
+    Checkpoint, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response, StageId, TaskId,
+};
+
+/// The key of a record of type `T`, or a prefix of such keys.
+pub(crate) struct Key<T> {
+    pub(crate) bytes: Vec<u8>,
+    record: PhantomData<T>,
+}
+
+impl<T> Key<T> {
+    fn new(tag: u8, parts: &[&[u8]]) -> Self {
+        let mut bytes = Vec::with_capacity(1 + parts.iter().map(|part| part.len()).sum::<usize>());
+        bytes.push(tag);
+        parts.iter().for_each(|part| bytes.extend_from_slice(part));
+        Self { bytes, record: PhantomData }
+    }
+
+    /// The first key after all those that start with this one.
+    pub(super) fn end(&self) -> Vec<u8> {
+        let last = self.bytes.iter().rposition(|&byte| byte < 0xff).expect("a tag is ASCII");
+        [&self.bytes[..last], &[self.bytes[last] + 1]].concat()
+    }
+
+    /// The prefix of every key in this one's table.
+    pub(crate) fn table(mut self) -> Self {
+        self.bytes.truncate(1);
+        self
+    }
+}
+
+pub(crate) fn cluster() -> Key<ClusterRecord> {
+    Key::new(b'C', &[])
+}
+
+pub(crate) fn counters() -> Key<Counters> {
+    Key::new(b'c', &[])
+}
+
+pub(crate) fn name(path: &str) -> Key<NameRecord> {
+    Key::new(b'N', &[path.as_bytes()])
+}
+
+pub(crate) fn recipe(id: RecipeId) -> Key<RecipeRecord> {
+    Key::new(b'R', &[&id.0])
+}
+
+pub(crate) fn recipe_name(name: &str) -> Key<RecipeId> {
+    Key::new(b'r', &[name.as_bytes()])
+}
+
+/// A quarantined recipe, and why.
+pub(crate) fn quarantine(id: RecipeId) -> Key<(RecipeId, String)> {
+    Key::new(b'Q', &[&id.0])
+}
+
+pub(crate) fn job(id: JobId) -> Key<JobRecord> {
+    Key::new(b'J', &[&id.0.to_be_bytes()])
+}
+
+/// Marks a job that has not ended, so that a new leader need not read those that have.
+pub(crate) fn open_job(id: JobId) -> Key<JobId> {
+    Key::new(b'j', &[&id.0.to_be_bytes()])
+}
+
+pub(crate) fn worker(name: &str) -> Key<WorkerRecord> {
+    Key::new(b'W', &[name.as_bytes()])
+}
+
+/// How many checkpoints in an object are still needed.
+pub(crate) fn object(id: ObjectId) -> Key<u32> {
+    Key::new(b'O', &[&id.epoch.0.to_be_bytes(), &id.sequence.to_be_bytes()])
+}
+
+pub(crate) fn ticket(id: ObjectId) -> Key<TicketRecord> {
+    Key::new(b'T', &[&id.epoch.0.to_be_bytes(), &id.sequence.to_be_bytes()])
+}
+
+/// The answer that a change was given, for when it is retried.
+pub(crate) fn answer(token: RequestToken) -> Key<crate::Result<Response>> {
+    Key::new(b'A', &[&token.0.to_be_bytes()])
+}
+
+/// Marks a stage that the collector has yet to look at.
+pub(crate) fn review(stage: StageId) -> Key<StageId> {
+    Key::new(b'G', &[&stage.0.to_be_bytes()])
+}
+
+pub(super) fn expiry(expires: Moment, key: &[u8]) -> Key<()> {
+    Key::new(b'E', &[&expires.as_micros().to_be_bytes(), key])
+}
+
+pub(super) fn expiring_key(expiry: &[u8]) -> &[u8] {
+    &expiry[9..]
+}
+
+/// The prefix of all the records of one stage, so that one scan loads it. They sort in the order
+/// of [`StagePart`].
+pub(crate) fn stage(id: StageId) -> Key<()> {
+    Key::new(b'S', &[&id.0.to_be_bytes()])
+}
+
+pub(crate) fn plan(id: StageId) -> Key<StagePlan> {
+    Key::new(b'S', &[&id.0.to_be_bytes(), &[0]])
+}
+
+pub(crate) fn status(id: StageId) -> Key<StageStatus> {
+    Key::new(b'S', &[&id.0.to_be_bytes(), &[1]])
+}
+
+pub(crate) fn task(id: TaskId) -> Key<TaskRecord> {
+    Key::new(b'S', &[&id.stage.0.to_be_bytes(), &[2], &id.index.to_be_bytes()])
+}
+
+pub(crate) fn checkpoint(id: FileId) -> Key<Checkpoint> {
+    file_part(id, 3)
+}
+
+/// Marks a file that had a path and no longer has.
+pub(crate) fn removed(id: FileId) -> Key<()> {
+    file_part(id, 4)
+}
+
+fn file_part<T>(id: FileId, part: u8) -> Key<T> {
+    let (stage, task, output) = (id.stage.0, id.task, id.output);
+    Key::new(b'S', &[&stage.to_be_bytes(), &[part], &task.to_be_bytes(), &output.to_be_bytes()])
+}
+
+/// Which of a stage's records a key is.
+pub(crate) enum StagePart {
+    Plan,
+    Status,
+    Task { index: u32 },
+    Checkpoint { task: u32, output: u32 },
+    Removed { task: u32, output: u32 },
+}
+
+impl StagePart {
+    pub(crate) fn of(key: &[u8]) -> Self {
+        let number =
+            |at: usize| u32::from_be_bytes([key[at], key[at + 1], key[at + 2], key[at + 3]]);
+        match key[9] {
+            0 => Self::Plan,
+            1 => Self::Status,
+            2 => Self::Task { index: number(10) },
+            3 => Self::Checkpoint { task: number(10), output: number(14) },
+            4 => Self::Removed { task: number(10), output: number(14) },
+            part => unreachable!("no key has stage part {part}"),
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! The catalog: everything that must survive a leader, as typed records over a [`Store`].
+//!
+//! The leader reads its own writes at once, through an overlay that holds each until the log has
+//! applied it. Nobody else can see them early, since actions wait for the log too.
+
+pub(crate) mod keys;
+mod records;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::Bound,
+};
+
+pub(crate) use keys::Key;
+pub(crate) use records::*;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{Moment, Store, Write};
+
+pub(crate) struct Catalog {
+    store: Box<dyn Store>,
+    overlay: BTreeMap<Vec<u8>, Unapplied>,
+    /// The batch that writes go into now, and the keys written in it.
+    batch: u64,
+    written: Vec<Vec<u8>>,
+    /// Earlier batches that the store does not have yet, oldest first.
+    in_log: VecDeque<(u64, Vec<Vec<u8>>)>,
+    /// No entry of the expiry index is before this. It saves scanning over deleted entries.
+    expired_through: Moment,
+}
+
+struct Unapplied {
+    batch: u64,
+    value: Option<Vec<u8>>,
+}
+
+pub(crate) fn encode(record: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(record).expect("records are plain data")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("the catalog holds only records of this format")
+}
+
+impl Catalog {
+    pub(crate) fn new(store: Box<dyn Store>) -> Self {
+        Self {
+            store,
+            overlay: BTreeMap::new(),
+            batch: 1,
+            written: Vec::new(),
+            in_log: VecDeque::new(),
+            expired_through: Moment::default(),
+        }
+    }
+
+    pub(crate) fn get<T: DeserializeOwned>(&self, key: &Key<T>) -> Option<T> {
+        match self.overlay.get(&key.bytes) {
+            Some(unapplied) => unapplied.value.as_deref().map(decode),
+            None => self.store.get(&key.bytes).as_deref().map(decode),
+        }
+    }
+
+    pub(crate) fn put<T: Serialize>(&mut self, key: Key<T>, record: &T) {
+        self.write(key.bytes, Some(encode(record)));
+    }
+
+    pub(crate) fn delete<T>(&mut self, key: Key<T>) {
+        self.write(key.bytes, None);
+    }
+
+    /// Puts a record that [`Self::expire`] deletes at `expires`.
+    pub(crate) fn put_until<T: Serialize>(&mut self, key: Key<T>, record: &T, expires: Moment) {
+        self.put(keys::expiry(expires, &key.bytes), &());
+        self.put(key, record);
+    }
+
+    /// Deletes, before its time, a record that was put until `expires`.
+    pub(crate) fn delete_early<T>(&mut self, key: Key<T>, expires: Moment) {
+        self.delete(keys::expiry(expires, &key.bytes));
+        self.delete(key);
+    }
+
+    /// Deletes up to `limit` records whose time came before `now`.
+    pub(crate) fn expire(&mut self, now: Moment, limit: usize) {
+        let start = keys::expiry(self.expired_through, &[]).bytes;
+        let due = self.scan_bytes(start, &keys::expiry(now, &[]).bytes, limit);
+        if due.len() < limit {
+            self.expired_through = now;
+        }
+        for (entry, _) in due {
+            self.write(keys::expiring_key(&entry).to_vec(), None);
+            self.write(entry, None);
+        }
+    }
+
+    /// Up to `limit` records whose keys start with `prefix` and come after `after`, in order, each
+    /// with the part of its key that follows the table's tag.
+    pub(crate) fn scan<T: DeserializeOwned>(
+        &self,
+        prefix: &Key<T>,
+        after: Option<&Key<T>>,
+        limit: usize,
+    ) -> Vec<(Vec<u8>, T)> {
+        let start = after.map(|after| [&after.bytes[..], &[0]].concat()).unwrap_or_default();
+        let entries = self.scan_bytes(start.max(prefix.bytes.clone()), &prefix.end(), limit);
+        entries.into_iter().map(|(key, value)| (key[1..].to_vec(), decode(&value))).collect()
+    }
+
+    /// The raw entries whose keys start with `prefix`.
+    pub(crate) fn scan_all<T>(&self, prefix: &Key<T>) -> Vec<(Vec<u8>, Vec<u8>)> {
+        self.scan_bytes(prefix.bytes.clone(), &prefix.end(), usize::MAX)
+    }
+
+    fn scan_bytes(&self, mut start: Vec<u8>, end: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let mut found = Vec::new();
+        // The overlay may hide some of a page from the store, so it can take several.
+        while found.len() < limit && start.as_slice() < end {
+            let page = self.store.scan(&start, end, limit);
+            let page_end = match page.last() {
+                Some((last, _)) if page.len() == limit => [&last[..], &[0]].concat(),
+                _ => end.to_vec(),
+            };
+            let mut merged: BTreeMap<_, _> = page.into_iter().collect();
+            let range = (Bound::Included(&start[..]), Bound::Excluded(&page_end[..]));
+            for (key, unapplied) in self.overlay.range::<[u8], _>(range) {
+                match &unapplied.value {
+                    Some(value) => merged.insert(key.clone(), value.clone()),
+                    None => merged.remove(key),
+                };
+            }
+            found.extend(merged);
+            start = page_end;
+        }
+        found.truncate(limit);
+        found
+    }
+
+    fn write(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
+        let earlier = self.overlay.insert(key.clone(), Unapplied { batch: self.batch, value });
+        if earlier.is_none_or(|earlier| earlier.batch != self.batch) {
+            self.written.push(key);
+        }
+    }
+
+    pub(crate) fn has_writes(&self) -> bool {
+        !self.written.is_empty()
+    }
+
+    /// Closes the current batch, and gives its number and its writes.
+    pub(crate) fn take_writes(&mut self) -> (u64, Vec<Write>) {
+        let (number, keys) = (self.batch, mem::take(&mut self.written));
+        let write =
+            |key: &Vec<u8>| Write { key: key.clone(), value: self.overlay[key].value.clone() };
+        let writes = keys.iter().map(write).collect();
+        if !keys.is_empty() {
+            self.in_log.push_back((number, keys));
+        }
+        self.batch += 1;
+        (number, writes)
+    }
+
+    /// The store has every batch up to `number`.
+    pub(crate) fn applied(&mut self, number: u64) {
+        while let Some((batch, keys)) = self.in_log.pop_front_if(|(batch, _)| *batch <= number) {
+            for key in keys {
+                if self.overlay.get(&key).is_some_and(|unapplied| unapplied.batch == batch) {
+                    self.overlay.remove(&key);
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::MemoryStore;
+
+    fn put(catalog: &mut Catalog, name: &str) {
+        catalog.put(keys::recipe_name(name), &crate::ContentHash::of(name.as_bytes()));
+    }
+
+    fn names(catalog: &Catalog, limit: usize) -> String {
+        let found = catalog.scan(&keys::recipe_name(""), None, limit);
+        found.into_iter().map(|(name, _)| String::from_utf8(name).unwrap()).collect()
+    }
+
+    #[test]
+    fn a_scan_sees_writes_that_the_log_has_not_applied() {
+        let store = MemoryStore::default();
+        let mut catalog = Catalog::new(Box::new(store.clone()));
+        ["a", "b", "c", "e"].into_iter().for_each(|name| put(&mut catalog, name));
+        let (first, writes) = catalog.take_writes();
+        catalog.delete(keys::recipe_name("a"));
+        catalog.delete(keys::recipe_name("b"));
+        put(&mut catalog, "d");
+        assert_eq!(names(&catalog, 2), "cd");
+
+        store.apply(writes);
+        catalog.applied(first);
+        assert_eq!(names(&catalog, 2), "cd");
+        assert_eq!(names(&catalog, 9), "cde");
+    }
+
+    #[test]
+    fn a_record_expires_at_its_time_and_not_before() {
+        let mut catalog = Catalog::new(Box::new(MemoryStore::default()));
+        let at = |seconds| Moment::default() + Duration::from_secs(seconds);
+        catalog.put_until(keys::recipe_name("a"), &crate::ContentHash::of(b"a"), at(10));
+        catalog.expire(at(9), 100);
+        assert_eq!(names(&catalog, 9), "a");
+        catalog.expire(at(11), 100);
+        assert_eq!(names(&catalog, 9), "");
+    }
+}

@@ -1,0 +1,162 @@
+//! What the catalog stores. A change to any of these types is a change of [`FORMAT`].
+
+use std::{sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ByteCount, ClusterId, Content, ContentHash, FileId, FilePath, Incarnation, JobId, JobState,
+    Keep, Limits, Moment, Naming, Recipe, RecipeId, Seed, Settings, StageId, StageInfo, WorkerInfo,
+    graph::Edge,
+};
+
+/// The version of the records and their keys.
+pub(crate) const FORMAT: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClusterRecord {
+    pub(crate) format: u32,
+    pub(crate) id: ClusterId,
+    pub(crate) settings: Settings,
+}
+
+/// Written with every batch.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Counters {
+    pub(crate) last_stage: StageId,
+    pub(crate) last_job: JobId,
+    pub(crate) now: Moment,
+}
+
+/// What a path names. The size is here so that a listing reads no other table.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct NameRecord {
+    pub(crate) file: FileId,
+    pub(crate) size: ByteCount,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RecipeRecord {
+    pub(crate) recipe: Arc<Recipe>,
+    pub(crate) names: Vec<String>,
+    pub(crate) is_approved: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct JobRecord {
+    pub(crate) id: JobId,
+    pub(crate) name: String,
+    pub(crate) submitted: Moment,
+    pub(crate) ending: Option<(JobState, Moment)>,
+    /// Their `tasks_saved` are filled in when the job ends.
+    pub(crate) stages: Vec<StageInfo>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct WorkerRecord {
+    pub(crate) info: WorkerInfo,
+    /// The latest of the earlier incarnations of this name, which may not come back.
+    pub(crate) fenced: Vec<Incarnation>,
+    pub(crate) standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Standing {
+    /// It had a session, so a new leader waits a little for its report.
+    Up,
+    Lost,
+    Drained,
+}
+
+/// An upload that may still be committed. While this exists, its object is not an orphan.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TicketRecord {
+    pub(crate) stage: StageId,
+    pub(crate) expires: Moment,
+}
+
+/// The part of a stage that never changes: with its [`TaskRecord`]s, the lineage of all its files.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StagePlan {
+    pub(crate) name: String,
+    /// An upload has none.
+    pub(crate) program: Option<Program>,
+    pub(crate) tasks: u32,
+    pub(crate) outputs: u32,
+    pub(crate) inputs: Vec<Edge>,
+    pub(crate) naming: Naming,
+    pub(crate) keep: Keep,
+}
+
+/// What a stage's tasks run.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Program {
+    pub(crate) job: JobId,
+    pub(crate) recipe: RecipeId,
+    pub(crate) arguments: Vec<String>,
+    pub(crate) limits: Limits,
+    /// Each task's seed is derived from this and its number.
+    pub(crate) seed: Seed,
+}
+
+/// What all the paths of a [`Naming::Folder`] have after the folder.
+pub(crate) const PART_PREFIX: &str = "/part-";
+
+impl StagePlan {
+    /// The program of a stage that is known to have tasks.
+    pub(crate) fn program(&self) -> &Program {
+        self.program.as_ref().expect("an upload has no tasks to run")
+    }
+
+    /// The files that task `index` reads, from all inputs.
+    pub(crate) fn inputs_of(&self, index: u32) -> impl Iterator<Item = FileId> + '_ {
+        self.inputs.iter().flat_map(move |edge| edge.files_of(index, self.tasks))
+    }
+
+    /// The stages that it reads, each once.
+    pub(crate) fn parents(&self) -> Vec<StageId> {
+        let mut parents: Vec<_> = self.inputs.iter().flat_map(Edge::stages).collect();
+        parents.sort_unstable();
+        parents.dedup();
+        parents
+    }
+
+    /// The path that a file gets when it is saved.
+    pub(crate) fn path_of(&self, file: FileId) -> Option<String> {
+        let FileId { task, output, .. } = file;
+        match &self.naming {
+            Naming::Unnamed => None,
+            Naming::Folder(folder) if self.outputs == 1 => {
+                Some(format!("{folder}{PART_PREFIX}{task:05}"))
+            }
+            Naming::Folder(folder) => Some(format!("{folder}{PART_PREFIX}{task:05}-{output:05}")),
+            Naming::Paths(paths) => {
+                paths.get((task * self.outputs + output) as usize).map(FilePath::to_string)
+            }
+        }
+    }
+}
+
+/// The part of a stage that changes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StageStatus {
+    /// Its job is running, and some of its tasks are not saved yet.
+    pub(crate) is_open: bool,
+    /// Its files stay until its job ends, which it has not.
+    pub(crate) is_held_by_job: bool,
+    /// Its tasks may need to run again, so it counts among the dependents of its parents.
+    /// Once this is false, every file of the stage that anything can still ask for is durable.
+    pub(crate) has_lineage: bool,
+    /// How many stages that have lineage read this one.
+    pub(crate) dependents: u32,
+    /// The most of its tasks that are known to have run at once.
+    pub(crate) width: u32,
+}
+
+/// A saved task.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TaskRecord {
+    pub(crate) run_time: Duration,
+    pub(crate) runtime: Option<ContentHash>,
+    pub(crate) outputs: Vec<Content>,
+}

@@ -1,0 +1,339 @@
+//! The checkpointer: decides what the link carries next.
+//!
+//! In order: what something is already waiting for; the cut of the pipeline that is nearest its
+//! budget, one cut at a time; and, with bandwidth to spare, long-lived files. Which cut, and when,
+//! is up to the [`CutPolicy`].
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use super::{
+    Core, Timer,
+    jobs::Job,
+    link::{RETRY_PAUSE, Reason},
+};
+use crate::{
+    ByteCount, ByteRate, JobId, Moment, StageId, TaskId,
+    graph::{Ancestry, File},
+    policy::{self, Cut, CutPolicy, Pipeline},
+};
+
+/// Until a job has finished a stage, each is guessed to take this share of the budget.
+const STAGES_PER_BUDGET_GUESS: u32 = 20;
+/// A file that has kept its path for a budget, or for this long, is taken to be long-lived.
+const LONG_LIVED_AFTER: Duration = Duration::from_secs(60);
+const SPARE_STAGES_MAX: usize = 1024;
+
+pub(super) struct Checkpointer {
+    policy: Box<dyn CutPolicy>,
+    /// Held tasks whose own outputs must be uploaded.
+    write_through: VecDeque<TaskId>,
+    /// Stages whose live files cannot be trusted to lineage.
+    rescues: BTreeSet<StageId>,
+    /// Jobs whose cut is due, by when their gate would close.
+    due: BTreeSet<(Moment, JobId)>,
+    pub(super) due_bytes: ByteCount,
+    /// Stages with long-lived files that are not durable.
+    spare: BTreeSet<StageId>,
+    to_plan: BTreeSet<JobId>,
+    /// Jobs that the gate is holding a task of, and the size of those tasks' outputs.
+    pub(super) jobs_held: BTreeSet<JobId>,
+    pub(super) held_bytes: ByteCount,
+    pub(super) has_new_checkpoints: bool,
+}
+
+/// One job's dealings with the checkpointer.
+#[derive(Default)]
+pub(super) struct Cutting {
+    pub(super) state: CutState,
+    /// The stages of the cut last chosen, which are kept in memory if they can be.
+    favoured: Vec<StageId>,
+    /// The link rate that this job would take up, going by that cut.
+    pub(super) demand: ByteRate,
+    stages_finished: u32,
+    charges_finished: Duration,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum CutState {
+    #[default]
+    Idle,
+    Due {
+        deadline: Moment,
+        bytes: ByteCount,
+    },
+    Saving {
+        objects: u32,
+        has_failed: bool,
+    },
+    /// It waits a moment after a failed upload, or for another job's upload of the same files.
+    Resting,
+}
+
+/// A cut that the policy has chosen.
+struct Chosen {
+    cut: Cut,
+    stages: Vec<StageId>,
+    /// When the job's gate would close, if the cut is due.
+    deadline: Option<Moment>,
+}
+
+impl Cutting {
+    pub(super) fn observe_stage(&mut self, charge: Duration) {
+        self.stages_finished += 1;
+        self.charges_finished = self.charges_finished.saturating_add(charge);
+    }
+}
+
+impl Checkpointer {
+    pub(super) fn new(policy: Box<dyn CutPolicy>) -> Self {
+        Self {
+            policy,
+            write_through: VecDeque::new(),
+            rescues: BTreeSet::new(),
+            due: BTreeSet::new(),
+            due_bytes: ByteCount::ZERO,
+            spare: BTreeSet::new(),
+            to_plan: BTreeSet::new(),
+            jobs_held: BTreeSet::new(),
+            held_bytes: ByteCount::ZERO,
+            has_new_checkpoints: false,
+        }
+    }
+
+    pub(super) fn plan_again(&mut self, job: JobId) {
+        self.to_plan.insert(job);
+    }
+
+    pub(super) fn write_through(&mut self, task: TaskId) {
+        self.write_through.push_back(task);
+    }
+}
+
+impl Core {
+    pub(super) fn job_mut(&mut self, job: JobId) -> &mut Job {
+        self.jobs.open.get_mut(&job).expect("the job is open")
+    }
+
+    pub(super) fn run_checkpointer(&mut self) {
+        while let Some(job) = self.checkpointer.to_plan.pop_first() {
+            self.plan_cut(job);
+        }
+        while self.link.has_room()
+            && let Some(&(_, job)) = self.checkpointer.due.first()
+        {
+            self.start_cut(job);
+        }
+        while self.link.has_room_for_urgent() {
+            if let Some(stage) = self.checkpointer.rescues.pop_first() {
+                let Some(stage) = self.graph.stage(stage) else { continue };
+                self.upload(stage.files_where(|file| stage.is_live(file)), Reason::Rescue);
+            } else if let Some(task) = self.checkpointer.write_through.pop_front() {
+                self.upload_held(task);
+            } else {
+                break;
+            }
+        }
+        self.use_spare_bandwidth();
+    }
+
+    /// Asks the policy about a job, and queues its cut if one is due.
+    fn plan_cut(&mut self, job: JobId) {
+        let state = self.jobs.open.get(&job).map(|job| job.cutting.state);
+        let earlier = match state {
+            Some(CutState::Idle) => None,
+            Some(CutState::Due { deadline, .. }) => Some(deadline),
+            _ => return,
+        };
+        if let Some(Chosen { cut, deadline: Some(deadline), .. }) = self.choose_cut(job) {
+            let deadline = earlier.map_or(deadline, |earlier| earlier.min(deadline));
+            self.set_cut_state(job, CutState::Due { deadline, bytes: cut.bytes });
+        }
+    }
+
+    /// The link has room for this job's cut. Its best cut may have changed while it waited.
+    fn start_cut(&mut self, job: JobId) {
+        self.set_cut_state(job, CutState::Idle);
+        self.open_gate(job, false);
+        if !self.jobs.open.contains_key(&job) {
+            return;
+        }
+        let Some(Chosen { stages, deadline: Some(_), .. }) = self.choose_cut(job) else { return };
+        let files = stages.iter().flat_map(|&id| self.graph[id].files_where(File::can_upload));
+        match self.upload(files.collect(), Reason::Cut(job)) {
+            0 => self.rest(job, Self::TICK),
+            objects => self.set_cut_state(job, CutState::Saving { objects, has_failed: false }),
+        }
+    }
+
+    /// Leaves the job idle. If the gate is holding its tasks and no cut is due that could open it,
+    /// their own outputs are saved, which is always possible and takes no more memory.
+    fn choose_cut(&mut self, id: JobId) -> Option<Chosen> {
+        self.set_cut_state(id, CutState::Idle);
+        let chosen = self.ask_policy(id);
+        self.favour(id, chosen.as_ref().map(|chosen| chosen.stages.clone()).unwrap_or_default());
+        if let Some(Chosen { cut, .. }) = &chosen {
+            self.job_mut(id).cutting.demand = ByteRate::of(cut.bytes, cut.relief);
+        }
+        if chosen.as_ref().is_none_or(|chosen| chosen.deadline.is_none()) {
+            self.checkpointer.write_through.extend(&self.jobs.open[&id].held);
+        }
+        chosen
+    }
+
+    fn ask_policy(&self, id: JobId) -> Option<Chosen> {
+        let (job, budget) = (&self.jobs.open[&id], self.settings.budget);
+        let stage_charge = match job.cutting.stages_finished {
+            0 => budget / STAGES_PER_BUDGET_GUESS,
+            count => job.cutting.charges_finished / count,
+        };
+        let is_open = |id: &&StageId| self.graph.stage(**id).is_some_and(|s| s.status.is_open);
+        let sinks = job.sinks.iter().filter(is_open).map(|&sink| Ancestry::of(&self.graph, sink));
+        let worst = sinks.max_by_key(Ancestry::exposure)?;
+        let remaining = worst.remaining(stage_charge);
+        let held = job.held.iter().find(|&&task| self.is_held_for_cut(task));
+        let ancestry = held.map_or(worst, |task| Ancestry::of(&self.graph, task.stage));
+        let (cuts, mut stages): (Vec<_>, Vec<_>) = ancestry.cuts().into_iter().unzip();
+        if cuts.is_empty() {
+            return None;
+        }
+        let (exposure, is_held) = (ancestry.exposure(), held.is_some());
+        let pipeline = Pipeline { budget, exposure, remaining, stage_charge, is_held, cuts };
+        let link = policy::Link { rate: self.link.rate(), backlog: self.backlog() };
+        let choice = self.checkpointer.policy.choose(&pipeline, &link)?;
+        let slack = if is_held { Duration::ZERO } else { budget.saturating_sub(exposure) };
+        Some(Chosen {
+            cut: pipeline.cuts[choice.cut],
+            stages: stages.swap_remove(choice.cut),
+            deadline: choice.is_due.then_some(self.now + slack),
+        })
+    }
+
+    fn is_held_for_cut(&self, task: TaskId) -> bool {
+        self.held(task).is_some_and(|held| !held.needs_own_checkpoint && held.upload.is_none())
+    }
+
+    pub(super) fn backlog(&self) -> ByteCount {
+        self.link.bytes_in_flight + self.checkpointer.due_bytes
+    }
+
+    /// Whether the link works, and yet is too far behind to protect another job in time.
+    pub(super) fn is_link_overloaded(&self) -> bool {
+        self.link.failure.is_none()
+            && self.link.rate().time_for(self.checkpointer.due_bytes) > self.settings.budget
+    }
+
+    fn set_cut_state(&mut self, job: JobId, state: CutState) {
+        let earlier = mem::replace(&mut self.job_mut(job).cutting.state, state);
+        if let CutState::Due { deadline, bytes } = earlier {
+            self.checkpointer.due.remove(&(deadline, job));
+            self.checkpointer.due_bytes -= bytes;
+        }
+        if let CutState::Due { deadline, bytes } = state {
+            self.checkpointer.due.insert((deadline, job));
+            self.checkpointer.due_bytes += bytes;
+        }
+    }
+
+    fn favour(&mut self, job: JobId, stages: Vec<StageId>) {
+        stages.iter().for_each(|&stage| self.graph[stage].favoured_by += 1);
+        for stage in mem::replace(&mut self.job_mut(job).cutting.favoured, stages) {
+            if let Some(stage) = self.graph.stage_mut(stage) {
+                stage.favoured_by -= 1;
+            }
+        }
+    }
+
+    pub(super) fn stop_cutting(&mut self, job: JobId) {
+        self.set_cut_state(job, CutState::Idle);
+        self.favour(job, Vec::new());
+    }
+
+    fn rest(&mut self, job: JobId, pause: Duration) {
+        self.set_cut_state(job, CutState::Resting);
+        self.after(pause, Timer::PlanCut(job));
+    }
+
+    pub(super) fn resume_cutting(&mut self, job: JobId) {
+        if self.jobs.open.contains_key(&job) {
+            self.set_cut_state(job, CutState::Idle);
+            self.open_gate(job, true);
+            self.checkpointer.plan_again(job);
+        }
+    }
+
+    pub(super) fn on_cut_object_ended(&mut self, job: JobId, is_saved: bool) {
+        let Some(cutting) = self.jobs.open.get_mut(&job).map(|job| &mut job.cutting) else {
+            return;
+        };
+        let CutState::Saving { objects, has_failed } = &mut cutting.state else { return };
+        *objects -= 1;
+        *has_failed |= !is_saved;
+        match (*objects, *has_failed) {
+            (0, false) => self.resume_cutting(job),
+            (0, true) if self.link.failure.is_some() => self.rest(job, RETRY_PAUSE),
+            (0, true) => self.rest(job, Duration::ZERO),
+            _ => {}
+        }
+    }
+
+    /// A checkpoint made for another reason may have brought a held task within the budget, and a
+    /// task that has been held for too long must fail.
+    pub(super) fn recheck_gate(&mut self) {
+        if mem::take(&mut self.checkpointer.has_new_checkpoints) || self.link.failure.is_some() {
+            for job in self.checkpointer.jobs_held.clone() {
+                self.open_gate(job, false);
+            }
+        }
+    }
+
+    /// Has a stage's live files saved before all else, if they cannot be trusted to lineage.
+    pub(super) fn rescue(&mut self, id: StageId) {
+        let stage = &self.graph[id];
+        if stage.is_exposed() && stage.tally.in_memory > 0 && !self.graph.is_recomputable(id) {
+            self.checkpointer.rescues.insert(id);
+        }
+    }
+
+    /// Offers a stage's files to spare bandwidth, if they look like staying.
+    pub(super) fn offer_to_spare_bandwidth(&mut self, id: StageId) {
+        let stage = &self.graph[id];
+        let is_old = self.now - stage.changed_at > self.settings.budget.min(LONG_LIVED_AFTER);
+        if is_old
+            && stage.tally.named_not_durable > 0
+            && stage.plan.keep == crate::Keep::Forever
+            && self.checkpointer.spare.len() < SPARE_STAGES_MAX
+            && self.checkpointer.policy.uses_spare_bandwidth()
+        {
+            self.checkpointer.spare.insert(id);
+        }
+    }
+
+    /// Takes only a window's worth at a time, so that a cut that falls due waits for little.
+    fn use_spare_bandwidth(&mut self) {
+        let failed_at = self.link.failure.as_ref().map(|(_, at)| *at);
+        let is_resting = failed_at.is_some_and(|at| self.now - at < RETRY_PAUSE);
+        let mut room = self.link.window().scaled(0.5).saturating_sub(self.link.bytes_in_flight);
+        let mut files = Vec::new();
+        while !is_resting
+            && room > ByteCount::ZERO
+            && let Some(&id) = self.checkpointer.spare.first()
+        {
+            let stage_files = self.graph.stage(id).into_iter().flat_map(|stage| stage.files());
+            for (id, file) in stage_files.filter(|(_, file)| file.is_named && file.can_upload()) {
+                if room == ByteCount::ZERO {
+                    break;
+                }
+                room -= file.content.size;
+                files.push(id);
+            }
+            if room > ByteCount::ZERO {
+                self.checkpointer.spare.remove(&id);
+            }
+        }
+        self.upload(files, Reason::Spare);
+    }
+}

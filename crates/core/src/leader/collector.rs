@@ -1,0 +1,181 @@
+//! The collector: frees the records, checkpoints and copies that nothing needs any more (rule 3).
+//!
+//! Each stage counts the stages whose lineage crosses it. A stage lets go of its parents when none
+//! of its tasks can have to run again, and is collected when nothing reads or names it. Either may
+//! free its parents in turn, so the work is done a bounded amount at a time.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use super::Core;
+use crate::{
+    Command, FileId, Moment, Naming, ObjectId, StageId, TaskId,
+    catalog::{Catalog, keys},
+};
+
+/// About how many files one batch collects at most.
+const FILES_PER_BATCH: u64 = 20_000;
+/// How many resident stages each tick looks at.
+const STAGES_PER_TICK: usize = 512;
+/// How long a stage that could leave RAM stays there, in case it is asked for again.
+const IDLE_STAGE_LIFE: Duration = Duration::from_secs(10);
+/// How often durable storage is searched for orphans, and how soon after one may have been left.
+const ORPHAN_SEARCH_INTERVAL: Duration = Duration::from_secs(600);
+const ORPHAN_SEARCH_DELAY: Duration = Duration::from_secs(15);
+const DELETIONS_PER_COMMAND: usize = 1000;
+
+pub(super) struct Collector {
+    to_review: BTreeSet<StageId>,
+    /// Those of them that are marked in the catalog, so that a new leader would review them too.
+    marked: BTreeSet<StageId>,
+    to_delete: Vec<ObjectId>,
+    next_orphan_search: Moment,
+}
+
+impl Collector {
+    pub(super) fn recover(catalog: &Catalog, now: Moment) -> Self {
+        let marks = catalog.scan(&keys::review(StageId(0)).table(), None, usize::MAX);
+        let marked: BTreeSet<_> = marks.into_iter().map(|(_, stage)| stage).collect();
+        let next_orphan_search = now + ORPHAN_SEARCH_DELAY;
+        Self { to_review: marked.clone(), marked, to_delete: Vec::new(), next_orphan_search }
+    }
+
+    /// Something has changed that may leave part of a stage unneeded.
+    pub(super) fn review(&mut self, stage: StageId) {
+        self.to_review.insert(stage);
+    }
+
+    pub(super) fn delete_object(&mut self, object: ObjectId) {
+        self.to_delete.push(object);
+    }
+
+    /// An upload that was given up may yet complete, after its object has been deleted.
+    pub(super) fn suspect_orphans(&mut self, now: Moment) {
+        self.next_orphan_search = self.next_orphan_search.min(now + ORPHAN_SEARCH_DELAY);
+    }
+}
+
+impl Core {
+    pub(super) fn collect_garbage(&mut self) {
+        let mut files = 0;
+        while files < FILES_PER_BATCH
+            && let Some(stage) = self.collector.to_review.pop_last()
+        {
+            if self.collector.marked.remove(&stage) {
+                self.catalog.delete(keys::review(stage));
+            }
+            if self.load(stage) {
+                files += self.review(stage);
+            }
+        }
+    }
+
+    /// Gives the number of files that it had to visit.
+    fn review(&mut self, id: StageId) -> u64 {
+        if self.graph[id].status.has_lineage && !self.graph[id].needs_lineage() {
+            let reruns: Vec<_> = self.runs.of_stage(id).map(|(&task, _)| task).collect();
+            reruns.into_iter().for_each(|task| self.remove_run(task));
+            for parent in self.graph.release_lineage(id) {
+                self.save_status(parent);
+                self.collector.review(parent);
+            }
+            self.save_status(id);
+        }
+        let stage = &self.graph[id];
+        let visited = 1 + stage.tally.files;
+        if !stage.is_needed() {
+            self.collect(id);
+        } else if !stage.is_wholly_needed() && stage.tally.durable_not_named() > 0 {
+            for file in stage.files_where(|file| file.is_durable() && !stage.is_live(file)) {
+                self.release_checkpoint(file);
+            }
+        } else {
+            return 1;
+        }
+        visited
+    }
+
+    fn collect(&mut self, id: StageId) {
+        let has_paths = self.graph[id].plan.naming != Naming::Unnamed;
+        for file in self.graph[id].files_where(|_| true) {
+            self.drop_all_copies(file);
+            self.release_checkpoint(file);
+            if has_paths {
+                self.catalog.delete(keys::removed(file));
+            }
+            if file.output == 0 {
+                self.catalog.delete(keys::task(TaskId { stage: id, index: file.task }));
+            }
+        }
+        self.catalog.delete(keys::plan(id));
+        self.catalog.delete(keys::status(id));
+        self.graph.unload(id);
+    }
+
+    fn release_checkpoint(&mut self, file: FileId) {
+        let Some(checkpoint) = self.graph.update(file, |file| file.checkpoint.take()) else {
+            return;
+        };
+        self.catalog.delete(keys::checkpoint(file));
+        let key = keys::object(checkpoint.object);
+        match self.catalog.get(&key).expect("a checkpoint's object is counted") {
+            1 => {
+                self.catalog.delete(key);
+                self.collector.delete_object(checkpoint.object);
+            }
+            needed => self.catalog.put(key, &(needed - 1)),
+        }
+    }
+
+    /// Logs what is left to review, and asks for the deletions. As commands they wait for the log,
+    /// so no bytes go before the records that point to them.
+    pub(super) fn send_deletions(&mut self) {
+        for &stage in &self.collector.to_review {
+            if self.collector.marked.insert(stage) {
+                self.catalog.put(keys::review(stage), &stage);
+            }
+        }
+        for objects in mem::take(&mut self.collector.to_delete).chunks(DELETIONS_PER_COMMAND) {
+            match self.workers.any() {
+                Some(session) => self.command(session, Command::DeleteObjects(objects.to_vec())),
+                None => self.collector.suspect_orphans(self.now),
+            }
+        }
+    }
+
+    /// An object that is not recorded, ticketed or being written for this leader never will be
+    /// recorded, since only the leader that asked for an upload hears how it went.
+    pub(super) fn delete_orphans(&mut self, objects: Vec<ObjectId>) {
+        for object in objects {
+            if object.epoch <= self.epoch
+                && !self.link.is_writing(object)
+                && self.catalog.get(&keys::object(object)).is_none()
+                && self.catalog.get(&keys::ticket(object)).is_none()
+            {
+                self.collector.delete_object(object);
+            }
+        }
+    }
+
+    /// The background work that no event sets off. It visits the resident stages in turn.
+    pub(super) fn sweep(&mut self) {
+        for id in self.graph.next_to_visit(STAGES_PER_TICK) {
+            let stage = &self.graph[id];
+            if stage.is_idle()
+                && self.now - stage.changed_at > IDLE_STAGE_LIFE
+                && self.runs.of_stage(id).next().is_none()
+            {
+                self.graph.unload(id);
+                continue;
+            }
+            self.graph.visit_again(id);
+            self.rescue(id);
+            self.offer_to_spare_bandwidth(id);
+        }
+        if self.collector.next_orphan_search <= self.now
+            && let Some(session) = self.workers.any()
+        {
+            self.collector.next_orphan_search = self.now + ORPHAN_SEARCH_INTERVAL;
+            self.command(session, Command::ListObjects);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+//! Saving a task's outputs, and the gate that keeps the budget.
+//!
+//! Rule 1 is enforced here and nowhere else: outputs are saved only with their checkpoints, or with
+//! an exposure within the budget. Until then they are held on their worker, with no name and no
+//! readers.
+
+use std::mem;
+
+use super::{Core, copies::footprint, results::outputs_of, runs::RunState};
+use crate::{
+    AttemptId, ByteCount, Checkpoint, Command, ErrorKind, Fact, FileId, JobId, Moment, ObjectId,
+    SessionId, Success, TaskId,
+    catalog::{TaskRecord, keys},
+};
+
+/// One in this many saved tasks is offered to spare slots, to be run again and compared.
+const AUDIT_ONE_IN: u64 = 64;
+
+/// A task's first result, before it is saved.
+pub(super) struct Held {
+    pub(super) session: SessionId,
+    pub(super) attempt: AttemptId,
+    pub(super) success: Success,
+    /// When the attempt was sent, if this leader sent it.
+    pub(super) sent: Option<Moment>,
+    /// When the result came.
+    pub(super) since: Moment,
+    /// No cut could let it through.
+    pub(super) needs_own_checkpoint: bool,
+    /// The upload of its own outputs, if one is under way.
+    pub(super) upload: Option<ObjectId>,
+}
+
+impl Held {
+    pub(super) fn bytes(&self) -> ByteCount {
+        self.success.outputs.iter().map(|content| footprint(content.size)).sum()
+    }
+}
+
+impl Core {
+    pub(super) fn offer(&mut self, task: TaskId, held: Held) {
+        self.widen(task, &held);
+        if self.may_pass(task, &held) {
+            return self.commit(task, &held, &[]);
+        }
+        let job = self.graph[task.stage].plan.program().job;
+        if held.needs_own_checkpoint {
+            self.checkpointer.write_through(task);
+        } else {
+            self.checkpointer.plan_again(job);
+        }
+        self.totals.tasks_held += 1;
+        self.checkpointer.held_bytes += held.bytes();
+        self.checkpointer.jobs_held.insert(job);
+        self.job_mut(job).held.insert(task);
+        let worker = &mut self.workers[held.session];
+        worker.held.insert(task);
+        worker.held_bytes += held.bytes();
+        self.runs.run_mut(task).state = RunState::Held(Box::new(held));
+    }
+
+    fn may_pass(&self, task: TaskId, held: &Held) -> bool {
+        !held.needs_own_checkpoint
+            && self.graph.is_repeatable(&self.graph[task.stage])
+            && self.graph.is_within_budget(task, held.success.run_time)
+    }
+
+    pub(super) fn needs_own_checkpoint(&mut self, task: TaskId, success: &Success) -> bool {
+        !success.repeatable
+            || success.run_time > self.settings.budget
+            || !self.graph.is_repeatable(&self.graph[task.stage])
+            || self.recipe(self.recipe_of(task)).recipe.no_lineage
+    }
+
+    fn widen(&mut self, task: TaskId, held: &Held) {
+        let Some(sent) = held.sent else { return };
+        let stage = &mut self.graph[task.stage];
+        stage.spans.add(sent, held.success.waited, held.success.run_time, held.since);
+        let is_last = stage.spans.count() == stage.plan.tasks as usize;
+        if stage.status.width < self.settings.budget_slots
+            && (is_last || stage.spans.is_worth_measuring())
+        {
+            let width = stage.spans.width();
+            if width > stage.status.width {
+                stage.status.width = width;
+                self.save_status(task.stage);
+            }
+        }
+    }
+
+    pub(super) fn held(&self, task: TaskId) -> Option<&Held> {
+        match &self.runs.by_task.get(&task)?.state {
+            RunState::Held(held) => Some(held),
+            _ => None,
+        }
+    }
+
+    pub(super) fn held_mut(&mut self, task: TaskId) -> Option<&mut Held> {
+        match &mut self.runs.by_task.get_mut(&task)?.state {
+            RunState::Held(held) => Some(held),
+            _ => None,
+        }
+    }
+
+    /// Takes a result away from the gate, and leaves its run pending.
+    pub(super) fn take_held(&mut self, task: TaskId) -> Box<Held> {
+        let state = mem::replace(&mut self.runs.run_mut(task).state, RunState::Pending);
+        let RunState::Held(held) = state else { unreachable!("task {task} is not held") };
+        self.stop_holding(task, &held);
+        held
+    }
+
+    pub(super) fn discard_held(&mut self, task: TaskId, held: &Held) {
+        self.stop_holding(task, held);
+        self.command(held.session, Command::Settle(vec![held.attempt]));
+        self.command(held.session, Command::Drop(outputs_of(task, &held.success).collect()));
+    }
+
+    fn stop_holding(&mut self, task: TaskId, held: &Held) {
+        let job = self.graph[task.stage].plan.program().job;
+        let still_held = &mut self.job_mut(job).held;
+        still_held.remove(&task);
+        if still_held.is_empty() {
+            self.checkpointer.jobs_held.remove(&job);
+        }
+        self.checkpointer.held_bytes -= held.bytes();
+        let worker = &mut self.workers[held.session];
+        worker.held.remove(&task);
+        worker.held_bytes -= held.bytes();
+    }
+
+    /// Saves those of a job's held tasks that checkpoints have brought within the budget. Unless
+    /// `try_all`, it stops at the first that they have not.
+    pub(super) fn open_gate(&mut self, job: JobId, try_all: bool) {
+        let held = self.jobs.open.get(&job).map(|job| job.held.clone()).unwrap_or_default();
+        for task in held {
+            let Some(held) = self.held(task) else { continue };
+            if self.may_pass(task, held) {
+                let held = self.take_held(task);
+                self.commit(task, &held, &[]);
+            } else if self.now - held.since > self.patience() {
+                let why = self.why_waiting(task).unwrap_or_default();
+                return self.fail_job(task, ErrorKind::TryAgain, &why, String::new());
+            } else if !try_all {
+                return;
+            }
+        }
+    }
+
+    /// Saves all of a task's outputs, with `checkpoints` if there are any.
+    pub(super) fn commit(&mut self, task: TaskId, held: &Held, checkpoints: &[Checkpoint]) {
+        let Success { outputs, run_time, runtime, .. } = held.success.clone();
+        self.totals.tasks_saved += 1;
+        self.totals.bytes_saved += outputs.iter().map(|content| content.size).sum();
+        self.remove_run(task);
+        self.record_task(task, &TaskRecord { run_time, runtime, outputs });
+        for (output, &checkpoint) in (0..).zip(checkpoints) {
+            self.record_checkpoint(task.output(output), checkpoint);
+        }
+        self.announce(Fact::Saved { task, attempt: held.attempt, held: self.now - held.since });
+        self.command(held.session, Command::Settle(vec![held.attempt]));
+        for copy in outputs_of(task, &held.success) {
+            self.count_readers(copy.id);
+            self.accept_copy(held.session, copy);
+        }
+        self.release_inputs(task);
+        if checkpoints.is_empty() && self.totals.tasks_saved.is_multiple_of(AUDIT_ONE_IN) {
+            self.placement.sample_for_audit(task);
+        }
+        let stage = &self.graph[task.stage];
+        if stage.tasks_saved == stage.plan.tasks {
+            self.finish_stage(task.stage);
+        }
+    }
+
+    /// Logs a task's outputs and gives them their paths.
+    pub(super) fn record_task(&mut self, task: TaskId, record: &TaskRecord) {
+        self.catalog.put(keys::task(task), record);
+        let stage = &mut self.graph[task.stage];
+        stage.save_task(task.index, record);
+        stage.changed_at = self.now;
+        (0..record.outputs.len() as u32).for_each(|output| self.add_name(task.output(output)));
+    }
+
+    /// Tells the tasks that read a file that it is saved, and queues those that now have all theirs.
+    fn count_readers(&mut self, file: FileId) {
+        let mut readers = 0;
+        for stage in self.graph[file.stage].consumers.clone() {
+            let plan = self.graph[stage].plan.clone();
+            let is_queued = self.jobs.is_queued(plan.program().job);
+            for index in plan.inputs.iter().flat_map(|edge| edge.readers_of(file, plan.tasks)) {
+                readers += 1;
+                let unsaved = &mut self.graph[stage].unsaved_inputs[index as usize];
+                *unsaved -= 1;
+                if *unsaved == 0 && !is_queued {
+                    self.add_first_run(TaskId { stage, index });
+                }
+            }
+        }
+        self.graph.update(file, |file| file.readers += readers);
+    }
+}

@@ -1,0 +1,279 @@
+//! Attempts: sending a run to a worker that has the memory for it, and taking it back.
+//!
+//! All of a worker's attempts must fit in its memory together. Everything else there can be evicted,
+//! after a checkpoint if need be, so an attempt that has been sent can always finish (rule 7).
+
+use std::time::Duration;
+
+use super::{
+    Core,
+    copies::footprint,
+    runs::{RunState, Urgency},
+};
+use crate::{
+    AttemptId, AttemptKey, ByteCount, Command, ErrorKind, FileId, Input, Moment, Purpose, Seed,
+    SessionId, TaskId, TaskSpec,
+};
+
+/// A task that has been running on this many workers when they were lost is taken to be the cause.
+const WORKERS_LOST_MAX: u32 = 20;
+/// The least that is reserved for the outputs of a stage that has saved none.
+const OUTPUT_ESTIMATE_MIN: ByteCount = ByteCount::mib(1);
+
+pub(super) struct Attempt {
+    pub(super) task: TaskId,
+    pub(super) session: SessionId,
+    /// When it was sent, if this leader sent it.
+    pub(super) sent: Option<Moment>,
+    /// The size of all its inputs and outputs.
+    pub(super) bytes: ByteCount,
+    /// How much of that the worker did not hold when it was sent.
+    pub(super) new_bytes: ByteCount,
+    /// The copies that it was told to fetch from.
+    pub(super) sources: Vec<(FileId, SessionId)>,
+}
+
+/// The memory that a run needs.
+struct Demand {
+    inputs: ByteCount,
+    /// What its outputs are known to need at least, and a guess at what they will.
+    outputs_min: ByteCount,
+    outputs_guess: ByteCount,
+}
+
+impl Demand {
+    fn least(&self) -> ByteCount {
+        self.inputs + self.outputs_min
+    }
+
+    /// What to reserve for its outputs on a worker with this much memory.
+    fn outputs_within(&self, memory: ByteCount) -> ByteCount {
+        self.outputs_guess.min(memory.saturating_sub(self.inputs).scaled(0.5)).max(self.outputs_min)
+    }
+}
+
+impl Core {
+    fn demand(&self, task: TaskId) -> Demand {
+        let stage = &self.graph[task.stage];
+        let size = |input: FileId| footprint(self.graph[input].content.size);
+        let inputs = stage.plan.inputs_of(task.index).map(size).sum();
+        let setbacks = self.runs.by_task[&task].setbacks.as_ref();
+        let outgrown = setbacks.map(|setbacks| setbacks.output_bytes).unwrap_or_default();
+        let (known, outputs_guess) = match stage.task(task.index) {
+            Some(saved) => {
+                (saved.files.iter().map(|file| footprint(file.content.size)).sum(), ByteCount::ZERO)
+            }
+            None if stage.tasks_saved == 0 => (ByteCount::ZERO, OUTPUT_ESTIMATE_MIN.max(inputs)),
+            None => {
+                (ByteCount::ZERO, stage.tally.bytes().scaled(1.25 / f64::from(stage.tasks_saved)))
+            }
+        };
+        let outputs_guess = outputs_guess.max(outgrown + outgrown);
+        Demand { inputs, outputs_min: outgrown.max(known), outputs_guess }
+    }
+
+    /// Gives a ready run to `picked`, or to another worker if it does not suit that one.
+    pub(super) fn assign(&mut self, task: TaskId, picked: SessionId) {
+        self.reset_run(task);
+        let least = self.demand(task).least();
+        let avoid = self.runs.by_task[&task].setbacks.as_ref().and_then(|setbacks| setbacks.avoid);
+        let is_big_enough = |session| self.workers[session].info.memory >= least;
+        let session = if is_big_enough(picked) && avoid != Some(picked) {
+            Some(picked)
+        } else {
+            let others =
+                self.workers.iter().filter(|(id, _)| self.takes_tasks(*id) && is_big_enough(*id));
+            let load =
+                |worker: &super::sessions::Worker| worker.attempts.len() + worker.parked.len();
+            others.min_by_key(|(id, worker)| (avoid == Some(*id), load(worker))).map(|(id, _)| id)
+        };
+        let Some(session) = session else { return self.on_too_big(task, least) };
+        self.runs.run_mut(task).state = RunState::Parked(session);
+        self.workers[session].parked.push_back(task);
+        self.start_parked(session);
+        self.note_load(session);
+    }
+
+    fn on_too_big(&mut self, task: TaskId, least: ByteCount) {
+        let members = self.workers.members.values().map(|member| &member.record.info);
+        let most = members.filter(|info| info.slots > 0).map(|info| info.memory).max();
+        let most = most.unwrap_or_default();
+        if least <= most {
+            let why = format!("it needs {least} of memory, and no worker that large is up");
+            return self.try_later(task, why, None);
+        }
+        let why = format!(
+            "its inputs and outputs are too big for any worker: they need at least {least} of \
+             memory, and the largest worker has {most}; use more tasks, or a larger --memory"
+        );
+        self.give_up(task, ErrorKind::Failed, &why, String::new());
+    }
+
+    /// Sends a worker those of its parked runs that now fit beside its attempts.
+    pub(super) fn start_parked(&mut self, session: SessionId) {
+        while let Some(worker) = self.workers.get(session)
+            && let Some(&task) = worker.parked.front()
+        {
+            let demand = self.demand(task);
+            let outputs = demand.outputs_within(worker.info.memory);
+            let taken = worker.attempts.iter().map(|id| self.runs.attempts[id].bytes).sum();
+            if !worker.attempts.is_empty() && demand.inputs + outputs + taken > worker.info.memory {
+                return;
+            }
+            self.reset_run(task);
+            if self.missing_inputs(task).next().is_some() {
+                self.runs.reconsider(task);
+            } else {
+                self.dispatch(task, session, demand.inputs, outputs);
+            }
+        }
+    }
+
+    pub(super) fn unpark(&mut self, session: SessionId, task: TaskId) {
+        self.workers[session].parked.retain(|&parked| parked != task);
+        self.note_load(session);
+    }
+
+    fn dispatch(
+        &mut self,
+        task: TaskId,
+        session: SessionId,
+        inputs: ByteCount,
+        outputs: ByteCount,
+    ) {
+        let id = AttemptId { epoch: self.epoch, sequence: self.next_sequence() };
+        let spec = self.task_spec(id, task, outputs);
+        let (mut fetched, mut sources) = (ByteCount::ZERO, Vec::new());
+        for input in self.graph[task.stage].plan.inputs_of(task.index) {
+            // A local copy counts as a source too, in case the worker turns out not to have it.
+            sources.extend(self.offered_holders(input).map(|holder| (input, holder)));
+            if self.workers[session].copies.contains(&input) {
+                sources.push((input, session));
+            } else {
+                fetched += footprint(self.graph[input].content.size);
+            }
+        }
+        self.totals.bytes_fetched += fetched;
+        let (sent, bytes, new_bytes) = (Some(self.now), inputs + outputs, fetched + outputs);
+        self.track(id, Attempt { task, session, sent, bytes, new_bytes, sources });
+        self.command(session, Command::Run(Box::new(spec)));
+    }
+
+    fn task_spec(&mut self, id: AttemptId, task: TaskId, output_estimate: ByteCount) -> TaskSpec {
+        let plan = self.graph[task.stage].plan.clone();
+        let program = plan.program();
+        let record = self.recipe(program.recipe);
+        let (recipe, is_approved) = (record.recipe.clone(), record.is_approved);
+        let purpose = match self.runs.by_task[&task].purpose {
+            Purpose::First if !is_approved => Purpose::Trial,
+            purpose => purpose,
+        };
+        let input = |id: FileId| {
+            let file = &self.graph[id];
+            let keep = file.readers > 1 || file.is_named && file.holders.is_empty();
+            Input { source: self.source(id), keep }
+        };
+        let files = plan.inputs.iter().map(|edge| edge.files_of(task.index, plan.tasks));
+        let hash = crate::ContentHash::of(&crate::catalog::encode(&(program.seed, task.index)));
+        TaskSpec {
+            attempt: AttemptKey { id, task, purpose },
+            recipe,
+            arguments: program.arguments.clone(),
+            tasks: plan.tasks,
+            inputs: files.map(|files| files.map(input).collect()).collect(),
+            outputs: plan.outputs,
+            output_estimate,
+            seed: Seed::from(hash),
+            runtime: self.graph[task.stage].task(task.index).and_then(|saved| saved.runtime),
+            limits: program.limits,
+        }
+    }
+
+    fn track(&mut self, id: AttemptId, attempt: Attempt) {
+        let session = attempt.session;
+        self.runs.run_mut(attempt.task).state = RunState::Dispatched(id);
+        self.runs.attempts.insert(id, attempt);
+        self.workers[session].attempts.push(id);
+        self.workers.crowded.insert(session);
+        self.note_load(session);
+    }
+
+    /// Takes over an attempt that a worker began in an earlier session, if it is still of use.
+    pub(super) fn adopt(&mut self, session: SessionId, key: AttemptKey) -> bool {
+        let task = key.task;
+        let Some(stage) = self.graph.stage(task.stage) else { return false };
+        let Some(job) = stage.plan.program.as_ref().map(|program| program.job) else {
+            return false;
+        };
+        let is_saved = self.graph.is_saved(task);
+        if key.purpose == Purpose::Rebuild && is_saved && stage.status.has_lineage {
+            if !self.runs.by_task.contains_key(&task) {
+                self.add_rerun(task, Purpose::Rebuild, Urgency::rebuild_for(job));
+            }
+        } else if is_saved {
+            return false;
+        } else if stage.status.is_open {
+            self.start_jobs_through(job);
+        }
+        let state = self.runs.by_task.get(&task).map(|run| &run.state);
+        if matches!(state, None | Some(RunState::Dispatched(_) | RunState::Held(_)))
+            || self.runs.attempts.contains_key(&key.id)
+        {
+            return false;
+        }
+        self.reset_run(task);
+        let demand = self.demand(task);
+        let new_bytes = demand.outputs_within(self.workers[session].info.memory);
+        let (bytes, sources) = (demand.inputs + new_bytes, Vec::new());
+        self.track(key.id, Attempt { task, session, sent: None, bytes, new_bytes, sources });
+        true
+    }
+
+    /// Forgets an attempt, and leaves its run pending.
+    pub(super) fn end_attempt(&mut self, id: AttemptId) -> Attempt {
+        let attempt = self.runs.attempts.remove(&id).expect("the attempt is under way");
+        self.runs.run_mut(attempt.task).state = RunState::Pending;
+        self.workers[attempt.session].attempts.retain(|&other| other != id);
+        self.note_load(attempt.session);
+        attempt
+    }
+
+    pub(super) fn cancel_attempt(&mut self, id: AttemptId) {
+        let attempt = self.end_attempt(id);
+        self.command(attempt.session, Command::Settle(vec![id]));
+    }
+
+    /// Takes back the runs that wait for a worker.
+    pub(super) fn withdraw_waiting_runs(&mut self, session: SessionId) {
+        let worker = &self.workers[session];
+        let homed = worker.homed.iter().map(|rank| rank.task);
+        for task in homed.chain(worker.parked.iter().copied()).collect::<Vec<_>>() {
+            self.reset_run(task);
+            self.runs.reconsider(task);
+        }
+    }
+
+    /// Takes back every run of a worker that is lost. It is told nothing, so that it can offer its
+    /// attempts and results again if it comes back.
+    pub(super) fn withdraw_runs(&mut self, session: SessionId) {
+        self.withdraw_waiting_runs(session);
+        for task in self.workers[session].held.clone() {
+            self.take_held(task);
+            self.runs.reconsider(task);
+        }
+        let name = self.workers[session].info.peer.name.clone();
+        let mut suspects = Vec::new();
+        for id in self.workers[session].attempts.clone() {
+            let task = self.end_attempt(id).task;
+            let setbacks = self.set_back(task, format!("{name} was lost"), Duration::ZERO);
+            setbacks.workers_lost += 1;
+            suspects.extend((setbacks.workers_lost >= WORKERS_LOST_MAX).then_some(task));
+        }
+        for task in suspects {
+            if self.runs.by_task.contains_key(&task) {
+                let why = "20 workers were lost while running it, so it may be what kills them";
+                self.give_up(task, ErrorKind::TryAgain, why, String::new());
+            }
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! Eviction: which copies a worker gives up when its memory fills.
+
+use std::{cmp::Reverse, time::Duration};
+
+use rustc_hash::FxHashSet;
+
+use super::{Core, copies::footprint, link::Reason};
+use crate::{ByteCount, FileId, Moment, SessionId};
+
+/// Copies of deleted files may fill this share of a worker's memory. The rest is headroom, so that
+/// a task that outgrows its estimate seldom has to wait.
+const DEAD_SHARE_MAX: f64 = 0.7;
+/// Above the first share, other copies are evicted down to the second.
+const LIVE_SHARE_MAX: f64 = 0.9;
+const LIVE_SHARE_GOAL: f64 = 0.8;
+/// How long a worker's word that it is short holds good. It repeats it sooner than this.
+const SHORTAGE_LIFE: Duration = Duration::from_millis(300);
+/// How long to leave a worker's copies alone after a look at all of them freed too little.
+const SEARCH_PAUSE: Duration = Duration::from_millis(40);
+
+/// What a worker has said that it lacks.
+#[derive(Default)]
+pub(super) struct Shortage {
+    bytes: ByteCount,
+    expires: Moment,
+    next_search: Moment,
+}
+
+/// What it costs to give up a copy, cheapest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cost {
+    Deleted,
+    /// Another worker has one.
+    Spare,
+    /// Deleted, but some job counts on it for its next cut.
+    Favoured,
+    Durable,
+    DurableAndAwaited,
+    /// Nobody is waiting to read it, and it can be regrown.
+    Recomputable,
+    /// It must be made durable first.
+    Checkpoint,
+}
+
+impl Core {
+    pub(super) fn on_short(&mut self, session: SessionId, bytes: ByteCount) {
+        let expires = self.now + SHORTAGE_LIFE;
+        self.workers[session].shortage = Shortage { bytes, expires, next_search: self.now };
+        self.workers.crowded.insert(session);
+    }
+
+    pub(super) fn make_room(&mut self) {
+        while let Some(session) = self.workers.crowded.pop_first() {
+            if self.workers.get(session).is_none() {
+                continue;
+            }
+            self.evict_dead(session);
+            let is_rested = self.workers[session].shortage.next_search <= self.now;
+            if is_rested && self.excess(session, LIVE_SHARE_MAX) > ByteCount::ZERO {
+                self.evict_by_cost(session);
+            }
+        }
+    }
+
+    /// How much a worker must free to have its attempts' needs within this share of its memory.
+    fn excess(&self, session: SessionId, share: f64) -> ByteCount {
+        let worker = &self.workers[session];
+        let reserved = worker.attempts.iter().map(|id| self.runs.attempts[id].new_bytes).sum();
+        let need = worker.copy_bytes + worker.held_bytes + reserved;
+        let shortage = Some(worker.shortage.bytes).filter(|_| self.now < worker.shortage.expires);
+        need.saturating_sub(worker.info.memory.scaled(share)).max(shortage.unwrap_or_default())
+    }
+
+    fn evict(&mut self, session: SessionId, file: FileId) {
+        self.totals.files_evicted += u64::from(self.graph.is_live(file));
+        self.workers[session].shortage.bytes -= footprint(self.graph[file].content.size);
+        self.drop_copy(session, file);
+    }
+
+    /// The usual case, which looks only at the copies that it drops.
+    fn evict_dead(&mut self, session: SessionId) {
+        for _ in 0..self.workers[session].dead.len() {
+            let worker = &self.workers[session];
+            let Some(&file) = worker.dead.front() else { return };
+            let is_dead = worker.copies.contains(&file) && !self.graph.is_live(file);
+            if is_dead && self.excess(session, DEAD_SHARE_MAX) == ByteCount::ZERO {
+                return;
+            }
+            self.workers[session].dead.pop_front();
+            match is_dead.then(|| self.cost_of_evicting(file)) {
+                None => {}
+                Some(Some(Cost::Deleted | Cost::Spare)) => self.evict(session, file),
+                Some(_) => self.workers[session].dead.push_back(file),
+            }
+        }
+    }
+
+    fn evict_by_cost(&mut self, session: SessionId) {
+        let worker = &self.workers[session];
+        let tasks = worker.attempts.iter().map(|id| self.runs.attempts[id].task);
+        let in_use: FxHashSet<_> =
+            tasks.flat_map(|task| self.graph[task.stage].plan.inputs_of(task.index)).collect();
+        let (mut candidates, mut leaving) = (Vec::new(), ByteCount::ZERO);
+        for &file in worker.copies.iter().filter(|file| !in_use.contains(file)) {
+            match self.cost_of_evicting(file) {
+                // The oldest goes first, but of those that will be read, the one read last.
+                Some(cost) if self.graph[file].readers > 0 => {
+                    candidates.push((cost, Err(Reverse(file))))
+                }
+                Some(cost) => candidates.push((cost, Ok(file))),
+                None => leaving += footprint(self.graph[file].content.size),
+            }
+        }
+        candidates.sort_unstable();
+        let mut spills = Vec::new();
+        for (cost, Ok(file) | Err(Reverse(file))) in candidates {
+            // What costs the link a read or a write is given up only when there is no other way.
+            let needs_link = matches!(cost, Cost::DurableAndAwaited | Cost::Checkpoint);
+            let excess = self.excess(session, if needs_link { 1.0 } else { LIVE_SHARE_GOAL });
+            if cost == Cost::Checkpoint && excess > leaving {
+                leaving += footprint(self.graph[file].content.size);
+                spills.push(file);
+            } else if cost != Cost::Checkpoint && excess > ByteCount::ZERO {
+                self.evict(session, file);
+            }
+        }
+        self.upload(spills, Reason::Rescue);
+        if self.excess(session, 1.0) > leaving {
+            self.workers[session].held.clone().into_iter().for_each(|task| self.upload_held(task));
+        }
+        if self.excess(session, LIVE_SHARE_MAX) > ByteCount::ZERO {
+            self.workers[session].shortage.next_search = self.now + SEARCH_PAUSE;
+        }
+    }
+
+    /// None while the file is being uploaded.
+    fn cost_of_evicting(&self, id: FileId) -> Option<Cost> {
+        let (stage, file) = (&self.graph[id.stage], &self.graph[id]);
+        Some(if file.is_uploading {
+            return None;
+        } else if !stage.is_live(file) {
+            let is_favoured =
+                stage.favoured_by > 0 && !file.is_durable() && file.holders.len() == 1;
+            if is_favoured { Cost::Favoured } else { Cost::Deleted }
+        } else if !file.is_durable() && !self.graph.is_recomputable(id.stage) {
+            Cost::Checkpoint
+        } else if file.holders.len() > 1 {
+            Cost::Spare
+        } else {
+            match (file.is_durable(), file.readers > 0) {
+                (true, false) => Cost::Durable,
+                (true, true) => Cost::DurableAndAwaited,
+                (false, false) => Cost::Recomputable,
+                (false, true) => Cost::Checkpoint,
+            }
+        })
+    }
+}

@@ -1,0 +1,180 @@
+//! Paths: looking them up, listing them, claiming them for a job's outputs, and removing them.
+
+use super::{
+    Core,
+    requests::{page, page_size},
+};
+use crate::{
+    Entry, Error, ErrorKind, FileId, FileInfo, FilePath, Naming, Page, Response, Result, StageId,
+    catalog::{NameRecord, PART_PREFIX, keys},
+};
+
+/// What a stage's outputs reserve until it ends: each whole path, or the start of all of them.
+pub(super) fn claims_of(naming: &Naming) -> Vec<Claim> {
+    match naming {
+        Naming::Unnamed => Vec::new(),
+        Naming::Folder(folder) => vec![Claim::Prefix(format!("{folder}{PART_PREFIX}"))],
+        Naming::Paths(paths) => paths.iter().map(|path| Claim::Path(path.to_string())).collect(),
+    }
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Claim {
+    Path(String),
+    Prefix(String),
+}
+
+/// Which stage will write which paths.
+#[derive(Default)]
+pub(super) struct Claims(std::collections::BTreeMap<Claim, StageId>);
+
+impl Claims {
+    pub(super) fn add(&mut self, claim: Claim, stage: StageId) {
+        self.0.insert(claim, stage);
+    }
+
+    pub(super) fn release(&mut self, naming: &Naming) {
+        for claim in claims_of(naming) {
+            self.0.remove(&claim);
+        }
+    }
+
+    /// A stage that may write any path that `claim` covers.
+    pub(super) fn rival_of(&self, claim: &Claim) -> Option<StageId> {
+        let overlapping = match claim {
+            Claim::Path(path) => {
+                let folder_end = path.rfind('/').filter(|&at| path[at..].starts_with(PART_PREFIX));
+                let prefix = folder_end.map(|at| path[..at + PART_PREFIX.len()].to_owned());
+                prefix.and_then(|prefix| self.0.get(&Claim::Prefix(prefix)))
+            }
+            Claim::Prefix(prefix) => {
+                let next = self.0.range(Claim::Path(prefix.clone())..).next();
+                next.and_then(|(next, stage)| {
+                    matches!(next, Claim::Path(path) if path.starts_with(prefix)).then_some(stage)
+                })
+            }
+        };
+        self.0.get(claim).or(overlapping).copied()
+    }
+}
+
+impl Core {
+    /// The file that a path names, made resident.
+    pub(super) fn resolve(&mut self, path: &FilePath) -> Result<FileId> {
+        let record = self.catalog.get(&keys::name(path.as_str()));
+        let NameRecord { file, .. } = record.ok_or_else(|| self.not_found(path))?;
+        assert!(self.load(file.stage), "{path} names {file}, whose stage was collected");
+        Ok(file)
+    }
+
+    pub(super) fn writer_of(&self, path: &FilePath) -> Option<StageId> {
+        self.jobs.claims.rival_of(&Claim::Path(path.to_string()))
+    }
+
+    fn not_found(&self, path: &FilePath) -> Error {
+        ErrorKind::NotFound.because(match self.writer_of(path) {
+            Some(stage) => {
+                format!("{path} does not exist yet: {} has not saved it", self.describe(stage))
+            }
+            None => format!("{path} does not exist"),
+        })
+    }
+
+    /// Refuses a claim on a path that exists, or that a running job will write.
+    pub(super) fn check_free(&self, claim: &Claim) -> Result<()> {
+        let (text, taken) = match claim {
+            Claim::Path(path) => (path, self.catalog.get(&keys::name(path)).map(|_| path.clone())),
+            Claim::Prefix(prefix) => {
+                (prefix, self.names(prefix, None, 1).pop().map(|(path, _)| path.to_string()))
+            }
+        };
+        if let Some(path) = taken {
+            let why = format!("{path} already exists; remove it first, or choose another path");
+            return Err(ErrorKind::Exists.because(why));
+        }
+        match self.jobs.claims.rival_of(claim) {
+            None => Ok(()),
+            Some(stage) => Err(ErrorKind::Exists.because(format!(
+                "{text} is being written by {}; choose another path",
+                self.describe(stage)
+            ))),
+        }
+    }
+
+    pub(super) fn names(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Vec<(FilePath, NameRecord)> {
+        let found = self.catalog.scan(&keys::name(prefix), after.map(keys::name).as_ref(), limit);
+        let path = |key| FilePath::try_from(String::from_utf8(key).ok()?).ok();
+        let named = |(key, record)| (path(key).expect("only paths are names"), record);
+        found.into_iter().map(named).collect()
+    }
+
+    pub(super) fn list(&self, prefix: &str, after: Option<&str>, limit: u32) -> Page<Entry> {
+        let names = self.names(prefix, after, page_size(limit)).into_iter();
+        let entries = names.map(|(path, record)| Entry { path, size: record.size }).collect();
+        let mut page = page(entries, limit, |entry| entry.path.to_string());
+        if !prefix.starts_with("/.") {
+            page.items.retain(|entry| !entry.path.is_internal());
+        }
+        page
+    }
+
+    pub(super) fn file_info(&self, id: FileId) -> FileInfo {
+        let file = &self.graph[id];
+        let name = |holder| self.workers[holder].info.peer.name.clone();
+        FileInfo {
+            id,
+            content: file.content,
+            durable: file.is_durable(),
+            exposure: self.graph.exposure(id),
+            holders: file.holders.iter().copied().map(name).collect(),
+        }
+    }
+
+    pub(super) fn remove(&mut self, path: &FilePath) -> Result<Response> {
+        if path.is_internal() {
+            let why = format!("{path} is kept by the store for rebuilds, and cannot be removed");
+            return Err(ErrorKind::Invalid.because(why));
+        }
+        let file = self.resolve(path)?;
+        self.remove_name(file);
+        Ok(Response::Done)
+    }
+
+    pub(super) fn remove_prefix(&mut self, prefix: &str, limit: u32) -> Result<Response> {
+        let names_bucket = prefix.strip_prefix('/').is_some_and(|rest| !rest.is_empty());
+        if !names_bucket || prefix.starts_with("/.") {
+            let why = format!("{prefix:?} is not a prefix within a bucket, such as /bucket/");
+            return Err(ErrorKind::Invalid.because(why));
+        }
+        let names = self.names(prefix, None, page_size(limit));
+        for (_, NameRecord { file, .. }) in &names {
+            self.load(file.stage);
+            self.remove_name(*file);
+        }
+        Ok(Response::Removed { count: names.len() as u32, more: names.len() == page_size(limit) })
+    }
+
+    /// Gives a file that has just been saved its path, if its stage has paths.
+    pub(super) fn add_name(&mut self, file: FileId) {
+        if let Some(path) = self.graph[file.stage].plan.path_of(file) {
+            let record = NameRecord { file, size: self.graph[file].content.size };
+            self.catalog.put(keys::name(&path), &record);
+        }
+    }
+
+    /// Removes a name, never a dependency (rule 3).
+    pub(super) fn remove_name(&mut self, file: FileId) {
+        let path = self.graph[file.stage].plan.path_of(file).expect("a named file has a path");
+        self.catalog.delete(keys::name(&path));
+        self.catalog.put(keys::removed(file), &());
+        self.graph.update(file, |file| file.is_named = false);
+        self.fail_reads(file, &ErrorKind::NotFound.because(format!("{path} has been removed")));
+        self.retire_if_dead(file);
+        self.collector.review(file.stage);
+    }
+}

@@ -1,0 +1,277 @@
+//! Placement: which ready run goes to which worker, and when a queued job may start.
+//!
+//! Runs wait here, not on workers, so the most urgent always goes next. Each worker is sent one
+//! attempt more than it has slots, so that it can fetch inputs and start again without asking.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use smallvec::SmallVec;
+
+use super::{
+    Core,
+    runs::{Rank, RunState, Urgency},
+};
+use crate::{ByteCount, Purpose, SessionId, TaskId};
+
+/// A file with more holders than this is taken to be everywhere.
+const WIDELY_HELD: usize = 4;
+/// How long a new leader waits for workers to say what they are running before it starts anything.
+const ADOPTION_WINDOW: Duration = Duration::from_millis(500);
+/// An attempt that has waited this long behind another is moved, if some worker is idle.
+const RECALL_AFTER: Duration = Duration::from_millis(100);
+/// New jobs wait while this share of all memory cannot be freed without the link.
+const PINNED_SHARE_MAX: f64 = 0.5;
+/// The most tasks that wait for a spare slot to be audited in.
+const AUDITS_WAITING_MAX: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Placement {
+    /// Ready runs that no worker has most of the input of.
+    anywhere: BTreeSet<Rank>,
+    /// Ready runs that one has. Each is in that worker's own set too.
+    homed: BTreeSet<Rank>,
+    /// Workers with a free slot.
+    idle: BTreeSet<SessionId>,
+    /// Workers with no free slot, but room for an attempt to wait.
+    roomy: BTreeSet<SessionId>,
+    /// Workers whose load or whose own runs have changed.
+    changed: BTreeSet<SessionId>,
+    /// The worker last picked for no better reason than that it was its turn.
+    last_pick: Option<SessionId>,
+    audits: Vec<TaskId>,
+}
+
+/// Where a ready run's inputs are.
+#[derive(Clone, Copy)]
+pub(super) enum Affinity {
+    /// This worker holds most of their bytes.
+    Home(SessionId),
+    /// None does, but this one holds more than any other.
+    Leaning(SessionId),
+    None,
+}
+
+impl Placement {
+    pub(super) fn sample_for_audit(&mut self, task: TaskId) {
+        if self.audits.len() == AUDITS_WAITING_MAX {
+            self.audits.remove(0);
+        }
+        self.audits.push(task);
+    }
+}
+
+/// Which workers a round of placement fills.
+#[derive(Clone, Copy)]
+enum Vacancy {
+    FreeSlot,
+    Queue,
+}
+
+impl Core {
+    pub(super) fn queue(&mut self, task: TaskId) {
+        let affinity = self.affinity(task);
+        let run = self.runs.run_mut(task);
+        run.state = RunState::Ready(affinity);
+        let rank = run.rank(task);
+        if let Affinity::Home(home) = affinity {
+            self.placement.homed.insert(rank);
+            self.placement.changed.insert(home);
+            self.workers[home].homed.insert(rank);
+        } else {
+            self.placement.anywhere.insert(rank);
+        }
+    }
+
+    pub(super) fn unqueue(&mut self, rank: Rank, affinity: Affinity) {
+        if let Affinity::Home(home) = affinity {
+            self.placement.homed.remove(&rank);
+            self.workers[home].homed.remove(&rank);
+        } else {
+            self.placement.anywhere.remove(&rank);
+        }
+    }
+
+    fn affinity(&self, task: TaskId) -> Affinity {
+        let mut held: SmallVec<[(SessionId, ByteCount); 8]> = SmallVec::new();
+        let mut total = ByteCount::ZERO;
+        for input in self.graph[task.stage].plan.inputs_of(task.index) {
+            let file = &self.graph[input];
+            if file.holders.len() <= WIDELY_HELD {
+                total += file.content.size;
+                held.extend(file.holders.iter().map(|&holder| (holder, file.content.size)));
+            }
+        }
+        held.sort_unstable();
+        let by_worker = held.chunk_by(|one, other| one.0 == other.0);
+        let sums =
+            by_worker.map(|files| (files[0].0, files.iter().map(|file| file.1).sum::<ByteCount>()));
+        let best =
+            sums.filter(|(holder, _)| self.takes_tasks(*holder)).max_by_key(|&(holder, bytes)| {
+                let worker = &self.workers[holder];
+                (bytes, std::cmp::Reverse(worker.attempts.len() + worker.homed.len()))
+            });
+        match best {
+            Some((holder, bytes)) if bytes + bytes > total => Affinity::Home(holder),
+            Some((holder, _)) => Affinity::Leaning(holder),
+            None => Affinity::None,
+        }
+    }
+
+    pub(super) fn takes_tasks(&self, session: SessionId) -> bool {
+        self.workers.get(session).is_some_and(|w| w.info.slots > 0 && w.drain.is_none())
+    }
+
+    /// Files a worker under how much more it can take.
+    pub(super) fn note_load(&mut self, session: SessionId) {
+        self.placement.idle.remove(&session);
+        self.placement.roomy.remove(&session);
+        if !self.takes_tasks(session) {
+            return;
+        }
+        self.placement.changed.insert(session);
+        let worker = &self.workers[session];
+        let (load, slots) = (worker.attempts.len(), worker.info.slots as usize);
+        if !worker.parked.is_empty() {
+            return;
+        }
+        if load < slots {
+            self.placement.idle.insert(session);
+        } else if load < slots + slots.div_ceil(4) {
+            self.placement.roomy.insert(session);
+        }
+    }
+
+    pub(super) fn place_runs(&mut self) {
+        self.reconsider_runs();
+        if self.workers.may_yet_report() && self.now - self.started < ADOPTION_WINDOW {
+            return;
+        }
+        loop {
+            let changed = mem::take(&mut self.placement.changed);
+            changed.iter().for_each(|&session| self.start_parked(session));
+            self.fill(Vacancy::FreeSlot, &changed);
+            // A slot that would otherwise idle is worth a fetch.
+            while let Some(&rank) = self.placement.homed.first()
+                && let Some(session) = self.take_turn(Vacancy::FreeSlot)
+            {
+                self.assign(rank.task, session);
+            }
+            self.fill(Vacancy::Queue, &changed);
+            if !self.runs.has_changes() && !self.start_next_job() && !self.start_audit() {
+                return;
+            }
+            self.reconsider_runs();
+        }
+    }
+
+    /// Gives each worker that has this vacancy the most urgent of its own runs and the homeless ones.
+    fn fill(&mut self, vacancy: Vacancy, changed: &BTreeSet<SessionId>) {
+        for &session in changed {
+            while let Some(own) = self.own_run(session, vacancy)
+                && self.placement.anywhere.first().is_none_or(|homeless| own < *homeless)
+            {
+                self.assign(own.task, session);
+            }
+        }
+        while let Some(&homeless) = self.placement.anywhere.first() {
+            let leaning = match self.runs.by_task[&homeless.task].state {
+                RunState::Ready(Affinity::Leaning(session)) => Some(session),
+                _ => None,
+            };
+            let leaning = leaning.filter(|session| self.vacant(vacancy).contains(session));
+            let Some(session) = leaning.or_else(|| self.take_turn(vacancy)) else { return };
+            let next = self.own_run(session, vacancy).map_or(homeless, |own| own.min(homeless));
+            self.assign(next.task, session);
+        }
+        for &session in changed {
+            while let Some(own) = self.own_run(session, vacancy) {
+                self.assign(own.task, session);
+            }
+        }
+    }
+
+    fn vacant(&self, vacancy: Vacancy) -> &BTreeSet<SessionId> {
+        match vacancy {
+            Vacancy::FreeSlot => &self.placement.idle,
+            Vacancy::Queue => &self.placement.roomy,
+        }
+    }
+
+    fn own_run(&self, session: SessionId, vacancy: Vacancy) -> Option<Rank> {
+        let worker =
+            self.workers.get(session).filter(|_| self.vacant(vacancy).contains(&session))?;
+        worker.homed.first().copied()
+    }
+
+    fn take_turn(&mut self, vacancy: Vacancy) -> Option<SessionId> {
+        let vacant = self.vacant(vacancy);
+        let later =
+            self.placement.last_pick.and_then(|last| vacant.range(last..).find(|&&s| s > last));
+        let pick = *later.or(vacant.first())?;
+        self.placement.last_pick = Some(pick);
+        Some(pick)
+    }
+
+    /// Starts the oldest queued job if a worker has nothing to do, and says whether it did.
+    fn start_next_job(&mut self) -> bool {
+        let Some(&next) = self.jobs.queued.front() else { return false };
+        let is_worker_free = !self.placement.idle.is_empty() || !self.placement.roomy.is_empty();
+        let may_start = is_worker_free && self.why_jobs_queue().is_none();
+        if may_start {
+            self.start_jobs_through(next);
+        }
+        may_start
+    }
+
+    /// Why starting another job would only slow those that are running, if it would.
+    pub(super) fn why_jobs_queue(&self) -> Option<&'static str> {
+        if self.jobs.open.len() == self.jobs.queued.len() {
+            return None;
+        }
+        let pinned = self.graph.bytes_pinned() + self.checkpointer.held_bytes;
+        if pinned > self.workers.memory.scaled(PINNED_SHARE_MAX) {
+            Some("running jobs fill half of all memory")
+        } else if self.is_link_overloaded() {
+            Some("durable storage is behind with the checkpoints of running jobs")
+        } else {
+            None
+        }
+    }
+
+    /// Reruns a sampled task if that still leaves a slot free, and says whether it took one.
+    fn start_audit(&mut self) -> bool {
+        let Some(task) = self.placement.audits.pop_if(|_| self.placement.idle.len() > 1) else {
+            return false;
+        };
+        let stage = self.graph.stage(task.stage).filter(|stage| stage.status.has_lineage);
+        let is_cheap = stage.is_some_and(|stage| {
+            stage.plan.inputs_of(task.index).all(|input| !self.graph[input].holders.is_empty())
+        });
+        if is_cheap && !self.runs.by_task.contains_key(&task) {
+            self.add_rerun(task, Purpose::Audit, Urgency::AUDIT);
+        }
+        true
+    }
+
+    /// Takes back attempts that are waiting behind a long one while another worker is idle.
+    pub(super) fn recall_queued_attempts(&mut self) {
+        if self.placement.idle.is_empty() {
+            return;
+        }
+        let waiting = self.workers.iter().flat_map(|(_, worker)| {
+            worker
+                .attempts
+                .iter()
+                .skip(worker.info.slots as usize)
+                .map(|id| &self.runs.attempts[id])
+        });
+        let stuck =
+            waiting.filter(|attempt| attempt.sent.is_some_and(|at| self.now - at > RECALL_AFTER));
+        let stuck: Vec<_> =
+            stuck.map(|attempt| attempt.task).take(self.placement.idle.len()).collect();
+        for task in stuck {
+            self.reset_run(task);
+            self.runs.reconsider(task);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Routes clients' requests, makes changes happen once, and keeps the requests that must wait.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{Core, Timer, uploads::EarlyCopy};
+use crate::{
+    Action, ErrorKind, FileId, JobId, Page, Request, RequestId, RequestToken, Response, Result,
+    StageId, catalog::keys,
+};
+
+#[derive(Default)]
+pub(super) struct Clients {
+    waiting: FxHashMap<RequestId, Wait>,
+    /// The uploads that this leader has begun and not seen committed.
+    pub(super) uploads: FxHashMap<StageId, Option<EarlyCopy>>,
+}
+
+/// What a request is waiting for.
+pub(super) enum Wait {
+    File(FileId),
+    Job(JobId),
+    Drain(String),
+}
+
+impl Core {
+    pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
+        match self.try_answer(id, request) {
+            Ok(None) => {}
+            Ok(Some(response)) => self.actions.push(Action::Reply(id, Ok(response))),
+            Err(error) => self.actions.push(Action::Reply(id, Err(error))),
+        }
+    }
+
+    /// The response, or none if the request now waits.
+    fn try_answer(&mut self, id: RequestId, request: Request) -> Result<Option<Response>> {
+        let response = match request {
+            Request::Open { path, wait } => return self.open(id, &path, wait),
+            Request::Locate { file, failed, wait } => return self.locate(id, file, &failed, wait),
+            Request::WatchJob { job, wait } => return self.watch_job(id, job, wait),
+            Request::Drain { worker, wait } => return self.drain(id, worker, wait),
+            Request::Stat { path } => {
+                let file = self.resolve(&path)?;
+                Response::File(self.file_info(file))
+            }
+            Request::List { prefix, after, limit } => {
+                Response::Entries(self.list(&prefix, after.as_deref(), limit))
+            }
+            Request::Remove { token, path } => self.once(token, |core| core.remove(&path))?,
+            Request::RemovePrefix { token, prefix, limit } => {
+                self.once(token, |core| core.remove_prefix(&prefix, limit))?
+            }
+            Request::BeginUpload { path, size, host } => self.begin_upload(&path, size, &host)?,
+            Request::CommitUpload { token, path, content, checkpoint } => {
+                self.once(token, |core| core.commit_upload(path, content, checkpoint))?
+            }
+            Request::AddRecipe { name, recipe } => self.add_recipe(name, recipe)?,
+            Request::ShowRecipe { name } => self.show_recipe(&name)?,
+            Request::ListRecipes { after, limit } => self.list_recipes(after.as_deref(), limit)?,
+            Request::Submit { token, job } => self.once(token, |core| core.submit(job))?,
+            Request::ListJobs { after, limit } => self.list_jobs(after.as_deref(), limit)?,
+            Request::CancelJob { job } => self.cancel_job(job)?,
+            Request::Lineage { path } => self.lineage(&path)?,
+            Request::Explain { path } => self.explain(&path)?,
+            Request::Status => Response::Status(Box::new(self.status())),
+        };
+        Ok(Some(response))
+    }
+
+    /// Makes a change unless it has been made under this token, and answers as it did then.
+    fn once(
+        &mut self,
+        token: RequestToken,
+        change: impl FnOnce(&mut Self) -> Result<Response>,
+    ) -> Result<Response> {
+        if let Some(answer) = self.catalog.get(&keys::answer(token)) {
+            return answer;
+        }
+        // A refusal is remembered too. An earlier try that is still on its way must not succeed
+        // after the client has been told that the change was not made.
+        let answer = change(self);
+        self.catalog.put_until(keys::answer(token), &answer, self.now + Request::RETRY_WINDOW);
+        answer
+    }
+
+    pub(super) fn wait(&mut self, id: RequestId, wait: Wait, patience: Duration) {
+        self.clients.waiting.insert(id, wait);
+        self.after(patience.min(Request::WAIT_MAX), Timer::Deadline(id));
+    }
+
+    /// Answers a request if it is still waiting, and says whether it was.
+    pub(super) fn end_wait(&mut self, id: RequestId, answer: Result<Response>) -> bool {
+        let was_waiting = self.clients.waiting.remove(&id).is_some();
+        if was_waiting {
+            self.actions.push(Action::Reply(id, answer));
+        }
+        was_waiting
+    }
+
+    pub(super) fn on_deadline(&mut self, id: RequestId) {
+        let answer = match self.clients.waiting.remove(&id) {
+            None => return,
+            Some(Wait::File(file)) => Err(self.read_timed_out(id, file)),
+            Some(Wait::Job(job)) => self.watch_timed_out(id, job),
+            Some(Wait::Drain(worker)) => Err(ErrorKind::TryAgain.because(format!(
+                "{worker} is still finishing tasks or handing over files; ask again to keep waiting"
+            ))),
+        };
+        self.actions.push(Action::Reply(id, answer));
+    }
+}
+
+/// How many records to read for a page of at most `limit` items.
+pub(super) fn page_size(limit: u32) -> usize {
+    limit.clamp(1, Request::PAGE_ITEMS_MAX) as usize
+}
+
+/// The page of `items`, read with `limit`. It continues after the last if it is full.
+pub(super) fn page<T>(items: Vec<T>, limit: u32, key: impl Fn(&T) -> String) -> Page<T> {
+    let next = items.last().filter(|_| items.len() == page_size(limit)).map(key);
+    Page { items, next }
+}

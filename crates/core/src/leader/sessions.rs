@@ -1,0 +1,341 @@
+//! Workers: their sessions with this leader, their reports, and their loss.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    ops::{Index, IndexMut},
+    time::Duration,
+};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Core, drain::Drain, eviction::Shortage, runs::Rank};
+use crate::{
+    Action, AttemptId, ByteCount, Command, Fact, FileId, Hello, Moment, Report, SessionId, TaskId,
+    WorkerInfo,
+    catalog::{Catalog, Standing, WorkerRecord, keys},
+};
+
+/// A worker sends this many heartbeats in each `worker_timeout`.
+const HEARTBEATS_PER_TIMEOUT: u32 = 10;
+/// How many earlier incarnations of a name are remembered, to be turned away.
+const FENCED_MAX: usize = 16;
+/// A longer gap between ticks means that the leader stalled, which no worker is blamed for.
+const TICK_GAP_MAX: Duration = Duration::from_millis(250);
+/// How many workers are looked at to find a suitable one. More would be a scan on a hot path.
+const PROBES_MAX: usize = 64;
+
+pub(super) struct Workers {
+    /// Every worker that has ever joined, by name.
+    pub(super) members: BTreeMap<String, Member>,
+    sessions: FxHashMap<SessionId, Worker>,
+    /// The sessions, in the order in which they take turns at odd jobs.
+    turns: VecDeque<SessionId>,
+    /// Workers that were up under the last leader and have not told this one all that they hold.
+    unreported: BTreeSet<String>,
+    /// For how long no such worker has said anything.
+    unreported_silence: Duration,
+    /// Workers whose memory use has grown since it was last looked at.
+    pub(super) crowded: BTreeSet<SessionId>,
+    /// The memory of all workers that have a session.
+    pub(super) memory: ByteCount,
+    last_tick: Moment,
+}
+
+pub(super) struct Member {
+    pub(super) record: WorkerRecord,
+    pub(super) session: Option<SessionId>,
+}
+
+/// A worker that has a session.
+pub(super) struct Worker {
+    pub(super) info: WorkerInfo,
+    silence: Duration,
+    /// It last served another cluster, so its inventory means nothing here.
+    is_foreign: bool,
+    pub(super) memory_used: ByteCount,
+    pub(super) copies: FxHashSet<FileId>,
+    pub(super) copy_bytes: ByteCount,
+    /// Copies of deleted files, oldest first. An entry may be out of date.
+    pub(super) dead: VecDeque<FileId>,
+    /// Its attempts, in the order sent.
+    pub(super) attempts: Vec<AttemptId>,
+    /// Its finished tasks that the gate is holding, and the size of their outputs.
+    pub(super) held: BTreeSet<TaskId>,
+    pub(super) held_bytes: ByteCount,
+    /// Ready runs whose inputs are mostly here.
+    pub(super) homed: BTreeSet<Rank>,
+    /// Runs that it takes next, as soon as its attempts leave enough memory.
+    pub(super) parked: VecDeque<TaskId>,
+    pub(super) shortage: Shortage,
+    pub(super) drain: Option<Drain>,
+}
+
+impl Workers {
+    pub(super) fn recover(catalog: &Catalog, now: Moment) -> Self {
+        let records = catalog.scan(&keys::worker(""), None, usize::MAX).into_iter();
+        let member = |(_, record): (_, WorkerRecord)| {
+            (record.info.peer.name.clone(), Member { record, session: None })
+        };
+        let members: BTreeMap<_, _> = records.map(member).collect();
+        let was_up = members.iter().filter(|(_, member)| member.record.standing == Standing::Up);
+        Self {
+            unreported: was_up.map(|(name, _)| name.clone()).collect(),
+            unreported_silence: Duration::ZERO,
+            members,
+            sessions: FxHashMap::default(),
+            turns: VecDeque::new(),
+            crowded: BTreeSet::new(),
+            memory: ByteCount::ZERO,
+            last_tick: now,
+        }
+    }
+
+    pub(super) fn get(&self, session: SessionId) -> Option<&Worker> {
+        self.sessions.get(&session)
+    }
+
+    pub(super) fn get_mut(&mut self, session: SessionId) -> Option<&mut Worker> {
+        self.sessions.get_mut(&session)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (SessionId, &Worker)> {
+        self.sessions.iter().map(|(&session, worker)| (session, worker))
+    }
+
+    pub(super) fn session_of(&self, name: &str) -> Option<SessionId> {
+        self.members.get(name)?.session
+    }
+
+    /// Whether a file with no known copy may be on a worker that has yet to find this leader.
+    pub(super) fn may_yet_report(&self) -> bool {
+        !self.unreported.is_empty()
+    }
+
+    /// Some worker that is not being drained; a different one each time.
+    pub(super) fn any(&mut self) -> Option<SessionId> {
+        self.next_that(|_| true)
+    }
+
+    /// Some worker, on `host` and with room for `bytes` if one is easily found.
+    pub(super) fn any_near(&mut self, host: &str, bytes: ByteCount) -> Option<SessionId> {
+        let is_ideal = |worker: &Worker| {
+            worker.info.peer.host == host && worker.copy_bytes + bytes <= worker.info.memory
+        };
+        self.next_that(is_ideal).or_else(|| self.any())
+    }
+
+    pub(super) fn next_that(&mut self, test: impl Fn(&Worker) -> bool) -> Option<SessionId> {
+        let suits = |worker: &Worker| worker.drain.is_none() && test(worker);
+        let at = self.turns.iter().take(PROBES_MAX).position(|id| suits(&self.sessions[id]))?;
+        self.turns.rotate_left(at + 1);
+        self.turns.back().copied()
+    }
+}
+
+impl Index<SessionId> for Workers {
+    type Output = Worker;
+
+    #[track_caller]
+    fn index(&self, session: SessionId) -> &Worker {
+        self.get(session).expect("the session is open")
+    }
+}
+
+impl IndexMut<SessionId> for Workers {
+    #[track_caller]
+    fn index_mut(&mut self, session: SessionId) -> &mut Worker {
+        self.get_mut(session).expect("the session is open")
+    }
+}
+
+impl Worker {
+    fn new(info: WorkerInfo, is_foreign: bool) -> Self {
+        Self {
+            info,
+            silence: Duration::ZERO,
+            is_foreign,
+            memory_used: ByteCount::ZERO,
+            copies: FxHashSet::default(),
+            copy_bytes: ByteCount::ZERO,
+            dead: VecDeque::new(),
+            attempts: Vec::new(),
+            held: BTreeSet::new(),
+            held_bytes: ByteCount::ZERO,
+            homed: BTreeSet::new(),
+            parked: VecDeque::new(),
+            shortage: Shortage::default(),
+            drain: None,
+        }
+    }
+}
+
+impl Core {
+    pub(super) fn on_report(&mut self, session: SessionId, report: Report) {
+        let Some(worker) = self.workers.get_mut(session) else {
+            return match report {
+                Report::Hello(hello) => self.on_hello(session, *hello),
+                _ => self.actions.push(Action::EndSession(session)),
+            };
+        };
+        worker.silence = Duration::ZERO;
+        match report {
+            Report::Hello(_) => self.end_session(session),
+            Report::Gained(_) if worker.is_foreign => {}
+            Report::Gained(copies) => {
+                let name = &self.workers[session].info.peer.name;
+                if self.workers.unreported.contains(name) {
+                    self.workers.unreported_silence = Duration::ZERO;
+                }
+                copies.into_iter().for_each(|copy| self.accept_copy(session, copy));
+            }
+            Report::InventoryDone => {
+                worker.is_foreign = false;
+                let name = worker.info.peer.name.clone();
+                self.stop_expecting(&name);
+            }
+            Report::Alive { memory_used } => {
+                worker.memory_used = memory_used;
+                self.command(session, Command::Alive);
+            }
+            Report::Short { memory_used, wanted } => {
+                worker.memory_used = memory_used;
+                self.on_short(session, wanted);
+            }
+            Report::Finished(result) => self.on_result(session, *result),
+            Report::Uploaded { object, result } => self.on_uploaded(session, object, result),
+            Report::FetchFailed { file, .. } => self.on_hand_over_failed(file.id),
+            Report::Objects(objects) => self.delete_orphans(objects),
+        }
+    }
+
+    fn on_hello(&mut self, session: SessionId, hello: Hello) {
+        let Hello { worker: info, cluster, running, finished } = hello;
+        let name = info.peer.name.clone();
+        let Some(record) = self.admit_incarnation(session, &info) else { return };
+        self.workers.members.insert(name.clone(), Member { record, session: Some(session) });
+        let is_foreign = cluster.is_some_and(|cluster| cluster != self.cluster);
+        self.workers.memory += info.memory;
+        self.workers.sessions.insert(session, Worker::new(info, is_foreign));
+        self.workers.turns.push_back(session);
+        let heartbeat = self.settings.worker_timeout / HEARTBEATS_PER_TIMEOUT;
+        let (cluster, epoch) = (self.cluster, self.epoch);
+        self.command(session, Command::Welcome { cluster, epoch, heartbeat });
+        self.announce(Fact::WorkerJoined { name });
+        if !is_foreign {
+            for result in finished {
+                self.adopt(session, result.attempt);
+                self.on_result(session, result);
+            }
+            for attempt in running {
+                if !self.adopt(session, attempt) {
+                    self.command(session, Command::Settle(vec![attempt.id]));
+                }
+            }
+        }
+        self.note_load(session);
+    }
+
+    /// Fences whichever of two incarnations of one name is the older (rule 8). Gives the name's
+    /// record if that is not the one at `session`.
+    fn admit_incarnation(&mut self, session: SessionId, info: &WorkerInfo) -> Option<WorkerRecord> {
+        let name = &info.peer.name;
+        let replaced = Command::Retire { why: format!("another worker named {name} has joined") };
+        let member = self.workers.members.get(name);
+        let (earlier, rival) = (member.map(|m| m.record.clone()), member.and_then(|m| m.session));
+        let mut fenced = earlier.as_ref().map(|record| record.fenced.clone()).unwrap_or_default();
+        if fenced.contains(&info.incarnation) {
+            let why = format!("this process of {name} has been drained or replaced");
+            self.command(session, Command::Retire { why });
+            return None;
+        }
+        let older = earlier.as_ref().map(|record| record.info.incarnation);
+        if let Some(older) = older.filter(|&older| older != info.incarnation) {
+            fenced.insert(0, older);
+            fenced.truncate(FENCED_MAX);
+            rival.into_iter().for_each(|rival| self.command(rival, replaced.clone()));
+        }
+        rival.into_iter().for_each(|rival| self.end_session(rival));
+        let record = WorkerRecord { info: info.clone(), fenced, standing: Standing::Up };
+        if rival.is_some() || earlier.as_ref() != Some(&record) {
+            self.catalog.put(keys::worker(name), &record);
+        }
+        Some(record)
+    }
+
+    pub(super) fn check_workers(&mut self) {
+        let gap =
+            (self.now - mem::replace(&mut self.workers.last_tick, self.now)).min(TICK_GAP_MAX);
+        let timeout = self.settings.worker_timeout;
+        let mut silent = Vec::new();
+        for (&session, worker) in &mut self.workers.sessions {
+            worker.silence += gap;
+            if worker.silence > timeout {
+                silent.push(session);
+            }
+        }
+        silent.into_iter().for_each(|session| self.end_session(session));
+        self.workers.unreported_silence += gap;
+        if self.workers.unreported_silence > timeout {
+            for name in self.workers.unreported.clone() {
+                if self.workers.session_of(&name).is_none() {
+                    self.set_standing(&name, Standing::Lost);
+                }
+                self.stop_expecting(&name);
+            }
+        }
+    }
+
+    fn stop_expecting(&mut self, name: &str) {
+        if self.workers.unreported.remove(name) && self.workers.unreported.is_empty() {
+            for task in mem::take(&mut self.runs.deferred) {
+                self.runs.reconsider(task);
+            }
+        }
+    }
+
+    pub(super) fn set_standing(&mut self, name: &str, standing: Standing) {
+        let record = &mut self.workers.members.get_mut(name).expect("the worker has joined").record;
+        record.standing = standing;
+        if standing == Standing::Drained {
+            record.fenced.insert(0, record.info.incarnation);
+        }
+        self.catalog.put(keys::worker(name), record);
+    }
+
+    fn end_session(&mut self, session: SessionId) {
+        self.actions.push(Action::EndSession(session));
+        self.lose_session(session);
+    }
+
+    /// Carries on without a worker. If it is in fact alive, it will report everything again.
+    pub(super) fn lose_session(&mut self, session: SessionId) {
+        let Some(worker) = self.workers.get(session) else { return };
+        let name = worker.info.peer.name.clone();
+        let files_lost = self.close_session(session);
+        self.set_standing(&name, Standing::Lost);
+        self.totals.workers_lost += 1;
+        self.totals.files_lost += files_lost;
+        self.announce(Fact::WorkerLost { name, files_lost });
+    }
+
+    /// Forgets a session, and gives the number of live files that can now only be regrown.
+    pub(super) fn close_session(&mut self, session: SessionId) -> u64 {
+        self.withdraw_runs(session);
+        self.fail_uploads_from(session);
+        let worker = self.workers.sessions.remove(&session).expect("the session is open");
+        self.workers.turns.retain(|&other| other != session);
+        self.workers.crowded.remove(&session);
+        self.workers.memory -= worker.info.memory;
+        self.note_load(session);
+        let name = &worker.info.peer.name;
+        self.workers.members.get_mut(name).expect("the worker has joined").session = None;
+        self.stop_expecting(name);
+        let mut files_lost = 0;
+        for file in worker.copies {
+            self.forget_holder(session, file);
+            files_lost += u64::from(self.graph.is_live(file) && !self.graph[file].is_available());
+        }
+        files_lost
+    }
+}
