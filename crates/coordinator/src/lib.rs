@@ -33,6 +33,9 @@ pub use config::{Config, Tuning};
 use crate::{disk::Disk, node::Node};
 
 /// Runs a coordinator until it fails. It may be killed at any moment, and needs no shutdown.
+///
+/// Give it a single-threaded runtime: the core and all disk work have their own threads, and waking
+/// more for each message doubled the CPU that a commit takes (journal/metadata-store.md).
 pub async fn run(config: Config) -> anyhow::Result<()> {
     run_tuned(config, Tuning::default()).await
 }

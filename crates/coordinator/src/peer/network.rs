@@ -1,11 +1,12 @@
 //! Sends Raft's messages.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
+use futures::{Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use openraft::{
     RaftNetworkFactory, RaftNetworkV2,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
-    network::RPCOption,
+    network::{RPCOption, stream_append_sequential},
     raft::{AppendEntriesRequest, AppendResult, TransferLeaderRequest, VoteRequest},
 };
 use tonic::Status;
@@ -65,6 +66,24 @@ impl RaftNetworkV2<Types> for Link {
         let call = self.seal(request);
         let answer = within(CALL_DEADLINE, self.client()?.append(call)).await;
         Ok(answer.map_err(unreachable)?.map_err(Into::into))
+    }
+
+    /// Drops the empty message that would follow each commit to announce it. Followers answer no
+    /// reads, so they can as well learn of it from the next entry or heartbeat.
+    fn stream_append<'s, Requests>(
+        &'s mut self,
+        requests: Requests,
+        option: RPCOption,
+    ) -> BoxFuture<'s, Sent<BoxStream<'s, Sent<AppendResult<Types>>>>>
+    where
+        Requests: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        // The first of a stream is a heartbeat or a probe if it is empty, and needs its answer.
+        let mut is_first = true;
+        let needed = requests.filter(move |request| {
+            ready(std::mem::take(&mut is_first) || !request.entries.is_empty())
+        });
+        stream_append_sequential(self, needed, option)
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteAnswer> {
