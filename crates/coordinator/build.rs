@@ -20,6 +20,7 @@ fn main() {
         .method(snapshot.client_streaming().build())
         .method(method("survey", "Survey", "SurveyCall", "Standing").build())
         .method(method("vouch", "Vouch", "VouchCall", "LogId").build())
-        .method(method("enlist", "Enlist", "Charter", "Enlisted").build());
+        .method(method("enlist", "Enlist", "Charter", "Done").build())
+        .method(method("force", "Force", "ForceCall", "Done").build());
     Builder::new().compile(&[service.build()]);
 }

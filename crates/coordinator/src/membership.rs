@@ -16,15 +16,15 @@ use regrow_proto::{
 };
 
 use crate::{
+    admission,
     node::Node,
     peer::{self, Standing},
-    types::{Charter, Member, Raft, node_id},
+    types::{Charter, Raft, node_id},
 };
 
 /// A command that is not done by then is answered with a retryable error. A new coordinator goes
 /// on catching up meanwhile.
 const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
-const FORCE_DEADLINE: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const COORDINATORS_MAX: usize = 9;
 
@@ -40,7 +40,9 @@ pub(crate) async fn carry_out(node: Arc<Node>, request: AdminRequest) -> AdminAn
             AdminRequest::Replace { old, new } => {
                 change(&node, &request, Some(old), Some(new)).await
             }
-            AdminRequest::ForceStart => force_start(&node).await,
+            AdminRequest::ForceStart => {
+                admission::force_start(&node).await.map_err(|why| ErrorKind::Failed.because(why))
+            }
         }
     };
     let late = |_| match node.admission.waiting_for() {
@@ -63,6 +65,13 @@ async fn create(
             "name at most {COORDINATORS_MAX} coordinators, and this one as {}",
             node.address
         )));
+    }
+    if settings.budget_slots == 0
+        || settings.durable_rate.0 == 0
+        || settings.worker_timeout.is_zero()
+    {
+        let why = "budget_slots, durable_rate and worker_timeout must all be more than zero";
+        return Err(ErrorKind::Invalid.because(why));
     }
     match addresses.first().filter(|first| **first != node.address) {
         _ if node.last_entry().is_some() => check_same_members(&node.standing(), &addresses)?,
@@ -165,8 +174,8 @@ async fn teach(node: &Node, raft: &Raft, address: &str) -> Result<()> {
         let why = format!("{address} is part of another cluster; empty its folder first");
         return Err(ErrorKind::Exists.because(why));
     }
-    let member: Member = standing.member;
-    let added = raft.add_learner(node_id(address), member, false).await.map_err(try_again)?;
+    let added =
+        raft.add_learner(node_id(address), standing.member, false).await.map_err(try_again)?;
     let has_learnt = |its: Standing| its.is_caught_up && its.last_entry >= Some(added.log_id);
     while !has_learnt(survey().await?) {
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -188,19 +197,6 @@ async fn check_majority(node: &Node, voters: &BTreeSet<String>) -> Result<()> {
         "that would leave no working majority; first bring back or remove {}",
         absent.join(" and ")
     )))
-}
-
-async fn force_start(node: &Node) -> Result<()> {
-    let _changing = node.changing.lock().await;
-    if node.raft.initialized() && node.admission.waiting_for().is_none() {
-        return Ok(());
-    }
-    tracing::warn!("an operator has overridden rule 9");
-    let done = tokio::time::timeout(FORCE_DEADLINE, node.admission.force()).await;
-    done.map_err(|_| {
-        let what = node.admission.waiting_for().unwrap_or_default();
-        ErrorKind::Failed.because(format!("{} is still waiting for {what}", node.address))
-    })
 }
 
 async fn pass_on(node: &Node, address: &str, request: &AdminRequest) -> Result<()> {

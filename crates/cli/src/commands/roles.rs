@@ -125,7 +125,8 @@ impl Coordinator {
     pub(crate) fn run(self) -> Result<()> {
         let config = configure(self.node.config.as_deref(), &self)?;
         become_node();
-        tokio::runtime::Runtime::new()?.block_on(regrow_coordinator::run(config))
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(regrow_coordinator::run(config))
     }
 }
 

@@ -19,10 +19,10 @@ pub(super) struct Census {
 }
 
 impl Census {
-    /// Asks `callers`, the configured peers, and every member that anyone knows of.
-    pub(super) async fn take(node: &Node, callers: BTreeSet<String>) -> Self {
+    /// Asks those who have called, the configured peers, and every member that anyone knows of.
+    pub(super) async fn take(node: &Node) -> Self {
         let mut census = Self { own: node.standing(), others: Vec::new() };
-        let mut known = callers;
+        let mut known = node.admission.callers();
         known.extend(node.config.peers.iter().cloned());
         let mut asked = BTreeSet::from([node.address.clone()]);
         for _ in 0..STEPS_MAX {
@@ -41,6 +41,38 @@ impl Census {
 
     fn all(&self) -> impl Iterator<Item = &Standing> {
         self.others.iter().chain([&self.own])
+    }
+
+    fn newest(&self) -> &Standing {
+        self.all().max_by_key(|standing| standing.last_entry).unwrap_or(&self.own)
+    }
+
+    fn standing_of(&self, address: &str) -> Option<&Standing> {
+        self.all().find(|standing| standing.member.address == address)
+    }
+
+    /// The addresses of the voters, as the newest log has them.
+    fn voters(&self) -> impl Iterator<Item = &str> {
+        let membership = &self.newest().membership;
+        let voters = membership.voter_ids().filter_map(|id| membership.get_node(&id));
+        voters.map(|voter| voter.address.as_str())
+    }
+
+    /// The voters that answered, if they are enough to elect a leader.
+    pub(super) fn majority(&self) -> Result<Vec<&str>, String> {
+        let (answered, silent): (Vec<_>, Vec<_>) =
+            self.voters().partition(|voter| self.standing_of(voter).is_some());
+        if answered.len() > silent.len() {
+            Ok(answered)
+        } else if silent.is_empty() {
+            Err("no coordinator that answers has a log, so there is nothing to start".to_owned())
+        } else {
+            let silent = silent.join(" and ");
+            Err(format!(
+                "no majority answers. Start coordinators at {silent}, with empty folders if theirs \
+                 are lost, and force the start again"
+            ))
+        }
     }
 
     /// The address and charter of a leader that counts this coordinator among its members.
@@ -62,10 +94,10 @@ impl Census {
     /// A committed entry is on a majority of the voters' disks and only a minority of those are
     /// bad, so the newest log among them all has every one.
     pub(super) fn floor(&self, is_forced: bool) -> Result<Floor, String> {
-        let newest = self.all().max_by_key(|standing| standing.last_entry).unwrap_or(&self.own);
+        let newest = self.newest();
         let (Some(charter), Some(entry)) = (&newest.charter, newest.last_entry) else {
             return Err("a cluster: its folder is empty, and it has found no coordinator of one. \
-                        Start the others, or create one with `regrow coordinators create`"
+                        Start the others, or create one with `regrow init`"
                 .to_owned());
         };
         let is_stranger = |standing: &&Standing| {
@@ -81,25 +113,24 @@ impl Census {
         if !self.is_member_of(&newest.membership) {
             let address = &self.own.member.address;
             return Err(format!(
-                "an operator: it is not a member. Add it with `regrow coordinators add {address}`"
+                "an operator: it is not a member. Add it with `regrow members add {address}`"
             ));
         }
         if !is_forced {
-            self.check_voters(&newest.membership)?;
+            self.check_voters()?;
         }
         let term = self.all().map(|standing| standing.term).max().unwrap_or_default();
         Ok(Floor { charter: charter.clone(), term, entry: Some(entry), votes_early: true })
     }
 
-    fn check_voters(&self, membership: &Membership) -> Result<(), String> {
-        const OVERRIDE: &str = "`regrow coordinators force-start` goes ahead regardless, and may \
+    fn check_voters(&self) -> Result<(), String> {
+        const OVERRIDE: &str = "`regrow members force-start` goes ahead regardless, and may \
                                 forget saved files";
-        let voters = membership.voter_ids().filter_map(|id| membership.get_node(&id));
         let (mut silent, mut empty) = (Vec::new(), Vec::new());
-        for voter in voters {
-            match self.all().find(|standing| standing.member.address == voter.address) {
-                None => silent.push(voter.address.as_str()),
-                Some(Standing { charter: None, .. }) => empty.push(voter.address.as_str()),
+        for voter in self.voters() {
+            match self.standing_of(voter) {
+                None => silent.push(voter),
+                Some(Standing { charter: None, .. }) => empty.push(voter),
                 Some(_) => {}
             }
         }
@@ -110,7 +141,7 @@ impl Census {
                  and it cannot tell. {OVERRIDE}"
             ));
         }
-        if 2 * empty.len() > membership.voter_ids().count() {
+        if 2 * empty.len() > self.voters().count() {
             let empty = empty.join(" and ");
             return Err(format!(
                 "an operator: {empty} are a majority and have empty folders. {OVERRIDE}"

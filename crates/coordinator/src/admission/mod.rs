@@ -9,6 +9,7 @@ mod census;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use futures::future::try_join_all;
 use openraft::storage::RaftLogStorage;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -21,6 +22,7 @@ use crate::{
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const FORCE_DEADLINE: Duration = Duration::from_secs(10);
 const CALLERS_MAX: usize = 16;
 /// The id of no coordinator. A vote for it uses up a term.
 const NOBODY: u64 = 0;
@@ -81,12 +83,22 @@ impl Admission {
     }
 
     /// The operator's override: the coordinators that answer count as all of them. It lasts until a
-    /// floor has been found that way, or until the caller gives up.
-    pub(crate) async fn force(&self) {
+    /// floor has been found that way, or for a few seconds.
+    pub(crate) async fn force(&self) -> Result<(), String> {
         let (found, wait) = oneshot::channel();
-        self.progress.lock().operator = Some(found);
+        {
+            let mut progress = self.progress.lock();
+            if progress.is_caught_up {
+                return Ok(());
+            }
+            progress.operator = Some(found);
+        }
+        tracing::warn!("an operator has overridden rule 9");
         self.wake.notify_one();
-        _ = wait.await;
+        _ = tokio::time::timeout(FORCE_DEADLINE, wait).await;
+        let progress = self.progress.lock();
+        let what = progress.waiting_for.as_deref().unwrap_or_default();
+        progress.floor.as_ref().map(drop).ok_or_else(|| format!("it is still waiting for {what}"))
     }
 
     fn wait_for(&self, what: String) {
@@ -95,6 +107,10 @@ impl Admission {
             tracing::info!("waiting for {what}");
             progress.waiting_for = Some(what);
         }
+    }
+
+    fn callers(&self) -> BTreeSet<String> {
+        self.progress.lock().callers.clone()
     }
 
     fn floor(&self) -> Option<Floor> {
@@ -132,7 +148,10 @@ async fn catch_up(node: &Arc<Node>) -> anyhow::Result<()> {
         () = caught_up => {}
         failed = rounds => return failed,
     }
-    admission.progress.lock().is_caught_up = true;
+    {
+        let mut progress = admission.progress.lock();
+        (progress.is_caught_up, progress.operator) = (true, None);
+    }
     let raft = node.raft.wait().await;
     raft.runtime_config().elect(true);
     if node.membership().voter_ids().eq([node.id()]) {
@@ -146,12 +165,8 @@ async fn catch_up(node: &Arc<Node>) -> anyhow::Result<()> {
 /// holds that floor's entry dies before passing it on.
 async fn seek_floor(node: &Node) -> Option<Floor> {
     let admission = &node.admission;
-    let (callers, is_forced) = {
-        let progress = admission.progress.lock();
-        let is_forced = progress.operator.as_ref().is_some_and(|operator| !operator.is_closed());
-        (progress.callers.clone(), is_forced)
-    };
-    let census = Census::take(node, callers).await;
+    let is_forced = admission.progress.lock().operator.as_ref().is_some_and(|it| !it.is_closed());
+    let census = Census::take(node).await;
     if let Some((leader, charter)) = census.leader() {
         if node.raft.initialized() {
             admission.wait_for(format!("the entries that it lacks, from the leader {leader}"));
@@ -189,6 +204,16 @@ async fn stand_on(node: &Arc<Node>, floor: Floor) -> anyhow::Result<()> {
     let mut progress = node.admission.progress.lock();
     (progress.floor, progress.operator) = (Some(floor), None);
     Ok(())
+}
+
+/// Overrides rule 9 on every voter that answers, since one alone could elect nobody.
+pub(crate) async fn force_start(node: &Node) -> Result<(), String> {
+    let census = Census::take(node).await;
+    let forced = census.majority()?.into_iter().map(|address| async move {
+        let forced = peer::force(node, address).await;
+        forced.map_err(|status| format!("cannot force {address}: {}", status.message()))
+    });
+    try_join_all(forced).await.map(drop)
 }
 
 /// Joins a cluster that an operator is creating. There is no past to catch up with.

@@ -26,7 +26,7 @@ use crate::{
 #[allow(missing_docs, unreachable_pub, clippy::all, clippy::pedantic, clippy::restriction)]
 mod generated {
     use super::{
-        AppendAnswer, AppendCall, Charter, Enlisted, LogId, SnapshotAnswer, SnapshotPiece,
+        AppendAnswer, AppendCall, Charter, Done, ForceCall, LogId, SnapshotAnswer, SnapshotPiece,
         Standing, SurveyCall, TransferAnswer, TransferCall, VoteAnswer, VoteCall, VouchCall,
     };
     include!(concat!(env!("OUT_DIR"), "/regrow.Peer.rs"));
@@ -59,7 +59,8 @@ type SnapshotAnswer = SnapshotResponse<Types>;
 /// The caller's address.
 type SurveyCall = String;
 type VouchCall = ClusterId;
-type Enlisted = ();
+type ForceCall = ();
+type Done = ();
 
 /// A snapshot travels as `Begin`, then each `File` and its `Bytes`, then `End`.
 #[derive(Debug, Serialize, Deserialize)]
@@ -114,6 +115,11 @@ pub(crate) async fn vouch(node: &Node, address: &str, cluster: ClusterId) -> Res
 /// Makes the empty coordinator at `address` part of a cluster that is being created.
 pub(crate) async fn enlist(node: &Node, address: &str, charter: Charter) -> Result<(), Status> {
     within(CALL_DEADLINE, connect(address, &node.token)?.enlist(charter)).await
+}
+
+/// Passes on an operator's override of rule 9.
+pub(crate) async fn force(node: &Node, address: &str) -> Result<(), Status> {
+    within(CALL_DEADLINE, connect(address, &node.token)?.force(())).await
 }
 
 fn connect(address: &str, token: &Token) -> Result<Client, Status> {

@@ -107,6 +107,10 @@ impl Peer for Server {
         answer(written.map_err(|_| self.0.not_leader())?.map(|written| written.log_id))
     }
 
+    async fn force(&self, _call: Request<()>) -> Answer<()> {
+        answer(self.0.admission.force().await)
+    }
+
     async fn enlist(&self, call: Request<Charter>) -> Answer<()> {
         // In a task of its own, so that a caller that hangs up cannot stop it halfway.
         let node = self.0.clone();
