@@ -1,0 +1,167 @@
+//! Losing the leader, and what reaches a coordinator's socket.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use regrow_proto::{Token, admin::AdminRequest, control};
+use rustix::process::Signal;
+use tokio::{io::AsyncWriteExt, net::TcpStream, task::JoinSet};
+use tonic::Code;
+
+use crate::cluster::{Cluster, eventually, read, write};
+
+const ALL: &[usize] = &[0, 1, 2];
+
+/// Clients that write without pause to whoever answers, and note what was acknowledged.
+pub(crate) struct Load {
+    acknowledged: Arc<Mutex<Vec<String>>>,
+    writers: JoinSet<()>,
+}
+
+impl Load {
+    pub(crate) fn start(cluster: &Cluster) -> Self {
+        let mut load = Self { acknowledged: Arc::default(), writers: JoinSet::new() };
+        for writer in 0..2 * cluster.configs.len() {
+            let mut client = cluster.client(writer / 2);
+            let acknowledged = load.acknowledged.clone();
+            load.writers.spawn(async move {
+                for number in 0.. {
+                    let name = format!("w{writer}-{number}");
+                    if let Ok(answer) = client.call(write(&name, 0)).await {
+                        answer.into_inner().unwrap();
+                        acknowledged.lock().push(name);
+                    }
+                    tokio::time::sleep(Duration::from_millis(2)).await;
+                }
+            });
+        }
+        load
+    }
+
+    pub(crate) async fn goes_on(&self) {
+        let goal = self.acknowledged.lock().len() + 50;
+        eventually("writes", async || (self.acknowledged.lock().len() >= goal).then_some(())).await;
+    }
+
+    pub(crate) async fn assert_none_lost(mut self, cluster: &Cluster, among: &[usize]) {
+        self.writers.abort_all();
+        while let Some(Err(ended)) = self.writers.join_next().await {
+            assert!(ended.is_cancelled(), "{ended}");
+        }
+        let names = std::mem::take(&mut *self.acknowledged.lock());
+        for name in names {
+            cluster.assert_has(among, &name).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn no_acknowledged_write_is_lost_when_leaders_are_killed_under_load() {
+    let mut cluster = Cluster::of(3).await;
+    let load = Load::start(&cluster);
+    for _ in 0..3 {
+        load.goes_on().await;
+        let [leader, ..] = cluster.roles().await;
+        cluster.kill(leader);
+        load.goes_on().await;
+        cluster.start(leader);
+    }
+    load.assert_none_lost(&cluster, ALL).await;
+}
+
+#[tokio::test]
+async fn no_acknowledged_write_is_lost_when_all_are_killed_under_load() {
+    let mut cluster = Cluster::of(3).await;
+    let load = Load::start(&cluster);
+    for _ in 0..3 {
+        load.goes_on().await;
+        (0..3).for_each(|index| cluster.kill(index));
+        (0..3).for_each(|index| cluster.start(index));
+    }
+    load.assert_none_lost(&cluster, ALL).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_was_paused_never_answers_from_old_state() {
+    let cluster = Cluster::of(3).await;
+    let [old, second, third] = cluster.roles().await;
+    let mut client = cluster.client(old);
+    assert!(client.call(read("news")).await.unwrap().into_inner().is_err());
+
+    cluster.signal(old, Signal::STOP);
+    cluster.write(&[second, third], "news").await;
+    // It wakes to a waiting read, with nobody to tell it that it has been deposed.
+    cluster.cut_off(old).await;
+    let stale = tokio::spawn(async move { client.call(read("news")).await });
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    cluster.signal(old, Signal::CONT);
+    assert_eq!(stale.await.unwrap().unwrap_err().code(), Code::Unavailable);
+
+    cluster.heal();
+    let hint = async || {
+        let status = cluster.client(old).call(read("news")).await.err()?;
+        control::leader_hint(&status).map(str::to_owned)
+    };
+    let leader = cluster.leader(&[second, third]).await;
+    assert_eq!(eventually("a hint", hint).await, cluster.address(leader));
+}
+
+#[tokio::test]
+async fn a_leader_that_is_cut_off_answers_nothing_and_ends_its_sessions() {
+    let cluster = Cluster::of(3).await;
+    let [old, second, third] = cluster.roles().await;
+    let session = cluster.client(old).session(futures::stream::pending()).await;
+    let mut commands = session.unwrap().into_inner();
+
+    // At first it still believes that it leads, and only the missing confirmation stops it.
+    cluster.cut_off(old).await;
+    let (mut reader, mut writer) = (cluster.client(old), cluster.client(old));
+    assert!(reader.call(read("anything")).await.is_err());
+    assert!(writer.call(write("unconfirmed", 0)).await.is_err());
+    assert_eq!(commands.message().await.unwrap_err().code(), Code::Unavailable);
+
+    cluster.write(&[second, third], "news").await;
+    cluster.heal();
+    cluster.assert_has(ALL, "news").await;
+}
+
+#[tokio::test]
+async fn a_leader_carries_on_when_its_only_follower_comes_back() {
+    let cluster = Cluster::of(2).await;
+    let load = Load::start(&cluster);
+    load.goes_on().await;
+    let leader = cluster.leader(&[0, 1]).await;
+    cluster.signal(1 - leader, Signal::STOP);
+    let gave_up = async || (!cluster.describe(leader).await.is_leader).then_some(());
+    eventually("the leader to turn calls away", gave_up).await;
+    cluster.signal(1 - leader, Signal::CONT);
+    load.goes_on().await;
+    load.assert_none_lost(&cluster, &[0, 1]).await;
+}
+
+#[tokio::test]
+async fn garbage_and_wrong_tokens_harm_nothing() {
+    let cluster = Cluster::of(1).await;
+    let address = &cluster.configs[0].listen;
+    for preface in [&b""[..], b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"] {
+        let garbage: Vec<u8> = (0..100_000).map(|_| rand::random()).collect();
+        let mut socket = TcpStream::connect(address).await.unwrap();
+        _ = socket.write_all(&[preface, &garbage].concat()).await;
+    }
+    let stranger = control::channel(address, &Token::generate()).unwrap();
+    for route in ["/regrow.Coordinator/Call", "/regrow.Peer/Append", "/regrow.Peer/Survey"] {
+        let member = control::channel(address, &cluster.token).unwrap();
+        for (channel, code) in
+            [(stranger.clone(), Code::Unauthenticated), (member, Code::InvalidArgument)]
+        {
+            let mut client = tonic::client::Grpc::new(channel);
+            client.ready().await.unwrap();
+            let codec = regrow_proto::codec::Postcard::<_, ()>::default();
+            let refusal =
+                client.unary(tonic::Request::new([255_u8; 30]), route.parse().unwrap(), codec);
+            assert_eq!(refusal.await.unwrap_err().code(), code, "{route}");
+        }
+    }
+    assert!(cluster.admin(0, AdminRequest::Describe).await.unwrap().is_leader);
+    cluster.write(&[0], "after").await;
+}

@@ -1,0 +1,11 @@
+//! Coordinators as real processes, killed, paused, cut off and given old disks. Recipes serve as
+//! the data, since they need no worker.
+
+#![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
+
+mod cluster;
+mod failover;
+mod membership;
+mod network;
+mod restarts;
+mod speed;
