@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Limits, Pins};
+use crate::{Limits, Pins, RuntimeUse};
 
 /// Where a task sees [`Spec::inputs`].
 pub const INPUTS: &str = "/in";
@@ -36,7 +36,8 @@ pub struct Spec {
     /// Host folders seen read-only at their own paths, beside the system's. Each must be in one
     /// of [`crate::Config::runtime`].
     pub runtime: Vec<PathBuf>,
-    /// A folder that holds the runtime as an earlier run saw it, to use in place of the host's.
+    /// A folder made by [`crate::RuntimeManifest::restore`], to use in place of the host's
+    /// runtime. [`Self::runtime`] must be as in the first run.
     pub restored_runtime: Option<PathBuf>,
     /// What it may use.
     pub limits: Limits,
@@ -78,6 +79,8 @@ pub struct Exit {
     pub run_time: Duration,
     /// The last 8 KiB of its standard error.
     pub stderr: String,
+    /// What it saw of the runtime. Empty unless it was pinned.
+    pub runtime: RuntimeUse,
 }
 
 /// Why a run ended. As text it completes the sentence "the task ...".

@@ -16,8 +16,12 @@ const ARCHITECTURE_OFFSET: u32 = 4;
 const ARGUMENTS_OFFSET: u32 = 16;
 
 pub(crate) const ALLOW: u32 = libc::SECCOMP_RET_ALLOW;
-const NO_SUCH_CALL: u32 = libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32;
-const NOT_PERMITTED: u32 = libc::SECCOMP_RET_ERRNO | libc::EPERM as u32;
+const NO_SUCH_CALL: u32 = fail_with(libc::ENOSYS);
+const NOT_PERMITTED: u32 = fail_with(libc::EPERM);
+
+pub(crate) const fn fail_with(errno: i32) -> u32 {
+    libc::SECCOMP_RET_ERRNO | errno as u32
+}
 
 /// Calls whose effects outlive a task in the launcher's namespaces, or that open up much of the
 /// kernel.
@@ -45,10 +49,9 @@ const SYS_SETXATTRAT: i64 = 463;
 
 /// The launcher installs this on itself, once, and tasks inherit it.
 pub(super) fn for_every_task() -> Vec<sock_filter> {
-    let unsupported = libc::SECCOMP_RET_ERRNO | libc::EOPNOTSUPP as u32;
     Filter::new()
         .calls(FORBIDDEN, NO_SUCH_CALL)
-        .calls(SET_ATTRIBUTE, unsupported)
+        .calls(SET_ATTRIBUTE, fail_with(libc::EOPNOTSUPP))
         // The launcher's resource limits would pass to the next task.
         .call_with(libc::SYS_prlimit64, 0, &[1], NOT_PERMITTED)
         // The one kind of socket that a network namespace does not confine.
@@ -85,6 +88,18 @@ impl Filter {
         self
     }
 
+    /// Matches `call` if the high half of the argument at `index` is not zero.
+    pub(crate) fn call_with_4_gib_or_more(mut self, call: i64, index: u32, action: u32) -> Self {
+        self.0.extend([
+            jump(libc::BPF_JEQ, call as u32, 0, 4),
+            load(ARGUMENTS_OFFSET + 8 * index + 4),
+            jump(libc::BPF_JEQ, 0, 1, 0),
+            decide(action),
+            load(NUMBER_OFFSET),
+        ]);
+        self
+    }
+
     pub(crate) fn otherwise(mut self, action: u32) -> Vec<sock_filter> {
         self.0.push(decide(action));
         self.0
@@ -107,6 +122,14 @@ pub(crate) fn install(filter: &[sock_filter]) -> io::Result<()> {
         libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const program)
     })
     .map(drop)
+}
+
+/// The filter as it lies in memory.
+pub(crate) fn to_words(filter: &[sock_filter]) -> Vec<u64> {
+    let word = |&sock_filter { code, jt, jf, k }: &sock_filter| {
+        u64::from(code) | u64::from(jt) << 16 | u64::from(jf) << 24 | u64::from(k) << 32
+    };
+    filter.iter().map(word).collect()
 }
 
 fn load(offset: u32) -> sock_filter {

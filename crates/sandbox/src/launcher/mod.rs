@@ -5,12 +5,13 @@
 //! Between tasks every other process is killed, and what else a task could leave behind in a
 //! namespace is forbidden by [`filter`].
 
-mod child;
+pub(crate) mod child;
 pub(crate) mod filter;
 mod root;
 pub(crate) mod watch;
 
 use std::{
+    convert::Infallible,
     ffi::{CStr, OsStr, c_char, c_int},
     fs, io,
     os::{
@@ -24,11 +25,12 @@ use rustix::{
     thread::UnshareFlags,
 };
 
-pub(crate) use self::root::{Root, system_runtime};
+pub(crate) use self::root::{MOUNT_POINT, Root, outside, system_runtime, under};
 use self::watch::{Event, Halt, Watch};
 use crate::{
-    Exit, Spec, Status,
+    Exit, RuntimeUse, Spec,
     error::{Context, checked},
+    tracer,
     wire::{self, Ended, Ready, Request, Shape},
 };
 
@@ -83,6 +85,9 @@ fn prepare(socket: &UnixStream, shape: &Shape) -> io::Result<Root> {
     child::prepare_inheritance()?;
     filter::install(&filter::for_every_task()).context("install a seccomp filter")?;
     watch::prepare(socket)?;
+    if shape.pinned {
+        tracer::prepare()?;
+    }
     Ok(root)
 }
 
@@ -114,25 +119,25 @@ fn enter_namespaces() -> io::Result<()> {
 fn run(socket: &UnixStream, root: &mut Root, spec: &Spec) -> io::Result<Exit> {
     root.attach(spec)?;
     let mut watch = Watch::start(socket, spec.limits)?;
-    let ended = run_unpinned(spec, &mut watch);
+    let mut runtime = RuntimeUse::default();
+    let Err(halt) = match &spec.pins {
+        Some(pins) => tracer::run(spec, pins, root, &mut watch, &mut runtime),
+        None => run_unpinned(spec, &mut watch),
+    };
     let run_time = watch.run_time();
     watch::kill_all();
-    let status = match ended {
-        Ok(status) | Err(Halt::Ended(status)) => status,
-        Err(Halt::Failed(error)) => return Err(error),
-    };
-    Ok(Exit { status, run_time, stderr: watch.stderr_tail()? })
+    match halt {
+        Halt::Ended(status) => Ok(Exit { status, run_time, stderr: watch.stderr_tail()?, runtime }),
+        Halt::Failed(error) => Err(error),
+    }
 }
 
-fn run_unpinned(spec: &Spec, watch: &mut Watch) -> Result<Status, Halt> {
-    if spec.pins.is_some() {
-        return Err(io::Error::other("this build cannot pin tasks").into());
-    }
+fn run_unpinned(spec: &Spec, watch: &mut Watch) -> Result<Infallible, Halt> {
     let first = child::spawn(spec, watch.stderr(), || Ok(()))?;
     loop {
         match watch.next()? {
             Event::Child(process, status) if process == first => {
-                return Ok(watch::status_of(status));
+                return Err(Halt::Ended(watch::status_of(status)));
             }
             Event::Pause => {
                 watch::signal_all(libc::SIGSTOP);

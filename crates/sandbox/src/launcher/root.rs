@@ -80,6 +80,8 @@ pub(crate) struct Root {
     base: PathBuf,
     /// The runtime's folders, files and links, none inside another.
     runtime: Vec<PathBuf>,
+    /// Those of them that are mounted, which is all but the links.
+    mounted: Vec<PathBuf>,
     /// The device and inode of what is mounted at each of a task's four folders.
     attached: [Option<(u64, u64)>; 4],
 }
@@ -99,22 +101,32 @@ impl Root {
         let mut runtime = [&system[..], &shape.runtime].concat();
         runtime.sort();
         runtime.dedup_by(|inner, outer| inner.starts_with(outer));
-        for path in runtime.iter().filter(|path| !path.starts_with(SCRATCH)) {
-            let source = under(&base, path);
-            match fs::read_link(&source) {
+        let mut mounted = Vec::new();
+        for path in &runtime {
+            match fs::read_link(under(&base, path)) {
                 Ok(target) if system.contains(path) => symlink(target, outside(path))?,
-                _ => create_and_bind(&source, path, READ_ONLY)?,
+                _ => {
+                    create_mount_point(&under(&base, path), path)?;
+                    mounted.push(path.clone());
+                }
             }
         }
         let top = open_tree(CWD, MOUNT_POINT, OpenTreeFlags::OPEN_TREE_CLOEXEC)?;
         restrict(&top, READ_ONLY, 0).context("make the root read-only")?;
-        Ok(Self { base, runtime, attached: [None; 4] })
+        Ok(Self { base, runtime, mounted, attached: [None; 4] })
+    }
+
+    pub(crate) fn base(&self) -> &Path {
+        &self.base
+    }
+
+    pub(crate) fn runtime(&self) -> &[PathBuf] {
+        &self.runtime
     }
 
     /// Mounts a task's folders. Unmounting makes every core take part in a grace period, so a
     /// folder that the last task had too is left as it is.
     pub(crate) fn attach(&mut self, spec: &Spec) -> io::Result<()> {
-        let in_scratch = || self.runtime.iter().filter(|path| path.starts_with(SCRATCH));
         let folders = [
             (INPUTS, Some(&spec.inputs), READ_ONLY),
             (PROGRAM, spec.program.as_ref(), READ_ONLY),
@@ -123,7 +135,7 @@ impl Root {
         ];
         for ((path, source, access), attached) in folders.into_iter().zip(&mut self.attached) {
             let wanted = source.map(|source| identify(source, access)).transpose()?;
-            if wanted == *attached && (path != SCRATCH || in_scratch().next().is_none()) {
+            if wanted == *attached {
                 continue;
             }
             if attached.take().is_some() {
@@ -134,14 +146,28 @@ impl Root {
             }
             *attached = wanted;
         }
-        in_scratch().try_for_each(|path| create_and_bind(&under(&self.base, path), path, READ_ONLY))
+        self.mounted.iter().try_for_each(|path| self.mount_runtime(path))
+    }
+
+    /// Mounts a part of the runtime, unless it is mounted and the host has not replaced it since.
+    fn mount_runtime(&self, path: &Path) -> io::Result<()> {
+        let (source, target) = (under(&self.base, path), outside(path));
+        if identify(&target, READ_ONLY).ok() == Some(identify(&source, READ_ONLY)?) {
+            return Ok(());
+        }
+        // Fails if nothing is mounted there yet.
+        let _ = unmount(&target, UnmountFlags::DETACH | UnmountFlags::NOFOLLOW);
+        if path.starts_with(SCRATCH) {
+            create_mount_point(&source, path)?;
+        }
+        bind(&source, path, READ_ONLY)
     }
 }
 
-/// Also undoes a `chmod` of the folder by the last task.
+/// Also lets the next task into a folder that the last one locked with `chmod`.
 fn identify(folder: &Path, access: u64) -> io::Result<(u64, u64)> {
     let found = fs::metadata(folder).context(format_args!("find {}", folder.display()))?;
-    if access == WRITABLE && found.mode() & 0o7777 != 0o755 {
+    if access == WRITABLE && found.mode() & 0o700 != 0o700 {
         fs::set_permissions(folder, Permissions::from_mode(0o755))?;
     }
     Ok((found.dev(), found.ino()))
@@ -162,22 +188,21 @@ fn build_skeleton(pinned: bool) -> io::Result<()> {
     for (source, path) in
         [("/dev/null", "/dev/null"), ("/dev/zero", "/dev/zero"), (random, "/dev/urandom")]
     {
-        create_and_bind(Path::new(source), Path::new(path), DEVICE)?;
+        create_mount_point(Path::new(source), Path::new(path))?;
+        bind(Path::new(source), Path::new(path), DEVICE)?;
     }
     let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC | MountFlags::RDONLY;
     mount("proc", outside("/proc"), "proc", flags, c"subset=pid,hidepid=ptraceable")
         .context("mount the task's /proc")
 }
 
-fn create_and_bind(source: &Path, path: &Path, access: u64) -> io::Result<()> {
+fn create_mount_point(source: &Path, path: &Path) -> io::Result<()> {
     let target = outside(path);
     if source.is_dir() {
-        fs::create_dir_all(&target)?;
-    } else {
-        target.parent().map_or(Ok(()), fs::create_dir_all)?;
-        fs::write(&target, "")?;
+        return fs::create_dir_all(&target);
     }
-    bind(source, path, access)
+    target.parent().map_or(Ok(()), fs::create_dir_all)?;
+    fs::write(&target, "")
 }
 
 fn bind(source: &Path, path: &Path, access: u64) -> io::Result<()> {

@@ -21,6 +21,8 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(20);
+/// Most programs have started by now, and the tracer lets go of its core at a tick.
+const FIRST_TICK: Duration = Duration::from_millis(3);
 const STDERR_KEPT_BYTES: u64 = 8 << 10;
 
 pub(crate) enum Event {
@@ -66,7 +68,8 @@ impl<'socket> Watch<'socket> {
         let stderr = File::from(rustix::fs::memfd_create("stderr", MemfdFlags::CLOEXEC)?);
         rustix::fs::fcntl_setfl(&stderr, OFlags::APPEND)?;
         let started = now();
-        let next_tick = started + TICK;
+        let next_tick = started + FIRST_TICK;
+        set_timer(FIRST_TICK);
         Ok(Self { socket, limits, stderr, started, next_tick, may_have_request: true })
     }
 
@@ -83,6 +86,7 @@ impl<'socket> Watch<'socket> {
             let now = now();
             if now >= self.next_tick {
                 self.next_tick = now + TICK;
+                set_timer(TICK);
                 self.may_have_request = true;
                 self.check_limits()?;
                 return Ok(Event::Tick);
@@ -98,7 +102,7 @@ impl<'socket> Watch<'socket> {
             if let Some((child, status)) = reap(libc::WNOHANG)? {
                 return Ok(Event::Child(child, status));
             }
-            self.may_have_request = wait_for_signal(self.next_tick - now) == libc::SIGIO;
+            self.may_have_request = wait_for_signal() == libc::SIGIO;
         }
     }
 
@@ -175,7 +179,7 @@ impl ProcessStatus {
     }
 }
 
-/// Turns requests and children's news into signals that [`wait_for_signal`] collects.
+/// Turns requests, ticks and children's news into signals that [`wait_for_signal`] collects.
 pub(super) fn prepare(socket: &UnixStream) -> io::Result<()> {
     // SAFETY: these calls take plain values, and a set that outlives them.
     unsafe {
@@ -197,17 +201,23 @@ fn awaited_signals() -> libc::sigset_t {
         let mut set = std::mem::zeroed();
         libc::sigaddset(&raw mut set, libc::SIGCHLD);
         libc::sigaddset(&raw mut set, libc::SIGIO);
+        libc::sigaddset(&raw mut set, libc::SIGALRM);
         set
     }
 }
 
-fn wait_for_signal(patience: Duration) -> i32 {
-    let patience = libc::timespec {
-        tv_sec: patience.as_secs() as i64,
-        tv_nsec: patience.subsec_nanos().into(),
-    };
-    // SAFETY: the set and the time outlive the call.
-    unsafe { libc::sigtimedwait(&awaited_signals(), ptr::null_mut(), &raw const patience) }
+fn wait_for_signal() -> i32 {
+    // SAFETY: the set outlives the call.
+    unsafe { libc::sigwaitinfo(&awaited_signals(), ptr::null_mut()) }
+}
+
+/// One timer for each tick, since a timeout on each wait would reprogram the hardware's each time.
+fn set_timer(delay: Duration) {
+    let once = libc::timeval { tv_sec: 0, tv_usec: 0 };
+    let it_value = libc::timeval { tv_sec: 0, tv_usec: delay.subsec_micros().into() };
+    let timer = libc::itimerval { it_interval: once, it_value };
+    // SAFETY: `timer` outlives the call.
+    unsafe { libc::syscall(libc::SYS_setitimer, libc::ITIMER_REAL, &raw const timer, 0u64) };
 }
 
 fn reap(flags: i32) -> io::Result<Option<(i32, i32)>> {

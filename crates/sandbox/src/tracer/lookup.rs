@@ -1,0 +1,230 @@
+//! Follows a task's paths as the kernel will, and remembers every part of the runtime on the way.
+
+use std::{
+    collections::HashMap,
+    ffi::{OsStr, OsString},
+    fs,
+    os::unix::ffi::OsStrExt,
+    path::{Component, Path, PathBuf},
+};
+
+use rustix::{
+    fs::{Access, FileType, Stat},
+    io::Errno,
+};
+
+use super::{
+    Tracer,
+    tracee::{Call, Tracee},
+};
+use crate::{
+    RuntimeUse,
+    launcher::{MOUNT_POINT, Root, outside},
+};
+
+/// The kernel's own bound.
+const MOST_LINKS: u32 = 40;
+
+/// How a call names a file.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    folder: i32,
+    /// Where the path is in the thread's memory.
+    path: Option<u64>,
+    flags: i32,
+}
+
+impl Place {
+    pub(super) fn path(address: u64) -> Self {
+        Self { folder: libc::AT_FDCWD, path: Some(address), flags: 0 }
+    }
+
+    pub(super) fn at(folder: u64, address: u64, flags: u64) -> Self {
+        let means_folder = address == 0 && flags as i32 & libc::AT_EMPTY_PATH != 0;
+        Self {
+            folder: folder as i32,
+            path: (!means_folder).then_some(address),
+            flags: flags as i32,
+        }
+    }
+
+    pub(super) fn descriptor(descriptor: u64) -> Self {
+        Self::at(descriptor, 0, libc::AT_EMPTY_PATH as u64)
+    }
+
+    pub(super) fn link_itself(self) -> Self {
+        Self { flags: self.flags | libc::AT_SYMLINK_NOFOLLOW, ..self }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Found {
+    /// As the task sees it, with no links. A pipe or a deleted file has none.
+    pub(super) path: Option<PathBuf>,
+    pub(super) stat: Stat,
+    /// If it is a link to something with a path.
+    pub(super) target: Option<PathBuf>,
+}
+
+impl Found {
+    pub(super) fn kind(&self) -> FileType {
+        FileType::from_raw_mode(self.stat.st_mode)
+    }
+}
+
+pub(super) struct Lookup<'root> {
+    root: &'root Root,
+    /// The runtime as far as the task has seen it, and whether it opened each part.
+    seen: HashMap<PathBuf, (Found, bool)>,
+}
+
+impl Tracer<'_, '_> {
+    pub(super) fn find(&mut self, call: &Call, place: Place) -> Result<Found, Errno> {
+        let path = place.path.map(|address| call.thread.read_path(address)).transpose()?;
+        match path.filter(|path| !path.as_os_str().is_empty()) {
+            Some(path) => {
+                let follow = place.flags & libc::AT_SYMLINK_NOFOLLOW == 0;
+                let process = self.schedule.current_process();
+                self.lookup.walk(call.thread, process, place.folder, &path, follow)
+            }
+            None if place.flags & libc::AT_EMPTY_PATH != 0 => descriptor(call.thread, place.folder),
+            None => Err(Errno::NOENT),
+        }
+    }
+}
+
+impl<'root> Lookup<'root> {
+    pub(super) fn new(root: &'root Root) -> Self {
+        let mut lookup = Self { root, seen: HashMap::new() };
+        // A restored runtime needs all of these, if only to be mounted.
+        for path in root.runtime() {
+            let _ = lookup.entry(path);
+        }
+        lookup
+    }
+
+    pub(super) fn is_runtime(&self, path: &Path) -> bool {
+        let path = path.as_os_str().as_bytes();
+        self.root.runtime().iter().any(|top| {
+            matches!(path.strip_prefix(top.as_os_str().as_bytes()), Some([] | [b'/', ..]))
+        })
+    }
+
+    pub(super) fn walk(
+        &mut self,
+        thread: Tracee,
+        process: Tracee,
+        folder: i32,
+        path: &Path,
+        follow: bool,
+    ) -> Result<Found, Errno> {
+        let wants_folder = matches!(path.as_os_str().as_bytes(), [.., b'/'] | [.., b'/', b'.']);
+        let mut at = match path.is_absolute() {
+            true => PathBuf::from("/"),
+            false => descriptor(thread, folder)?.path.ok_or(Errno::NOENT)?,
+        };
+        let (mut left, mut links) = (steps(path), 0);
+        while let Some(name) = left.pop() {
+            if name == ".." {
+                at.pop();
+                continue;
+            }
+            at.push(name);
+            let mut found = match at.strip_prefix("/proc") {
+                Ok(inner) => in_proc(process, inner)?,
+                Err(_) => self.entry(&at)?,
+            };
+            if found.kind() == FileType::Symlink && (follow || wants_folder || !left.is_empty()) {
+                links += 1;
+                match found.target {
+                    _ if links > MOST_LINKS => return Err(Errno::LOOP),
+                    Some(target) => {
+                        at.pop();
+                        left.extend(steps(&target));
+                        continue;
+                    }
+                    None => found = through(&at)?,
+                }
+            }
+            if found.kind() != FileType::Directory && (wants_folder || !left.is_empty()) {
+                return Err(Errno::NOTDIR);
+            }
+            if left.is_empty() {
+                return Ok(found);
+            }
+        }
+        self.entry(&at)
+    }
+
+    /// What is at `path`, in which only the last name may be a link.
+    pub(super) fn entry(&mut self, path: &Path) -> Result<Found, Errno> {
+        if let Some((found, _)) = self.seen.get(path) {
+            return Ok(found.clone());
+        }
+        let ours = outside(path);
+        let mut found =
+            Found { path: Some(path.into()), stat: rustix::fs::lstat(&ours)?, target: None };
+        if found.kind() == FileType::Symlink {
+            found.target = Some(fs::read_link(&ours).map_err(|_| Errno::NOENT)?);
+        }
+        if self.is_runtime(path) {
+            self.seen.insert(path.into(), (found.clone(), false));
+        }
+        Ok(found)
+    }
+
+    pub(super) fn note_opened(&mut self, found: &Found) {
+        if let Some(path) = &found.path
+            && let Some((_, opened @ false)) = self.seen.get_mut(path)
+        {
+            *opened = rustix::fs::access(outside(path), Access::READ_OK).is_ok();
+        }
+    }
+
+    pub(super) fn into_runtime_use(self) -> RuntimeUse {
+        let mut used = RuntimeUse::new(self.root.base());
+        for (path, (found, opened)) in self.seen {
+            used.add(path, &found.stat, found.target, opened);
+        }
+        used
+    }
+}
+
+/// The names in `path`, last first. A leading `/` counts as one, and pushing it starts afresh.
+fn steps(path: &Path) -> Vec<OsString> {
+    let parts = path.components().rev().filter(|part| *part != Component::CurDir);
+    parts.map(|part| part.as_os_str().to_owned()).collect()
+}
+
+fn descriptor(thread: Tracee, descriptor: i32) -> Result<Found, Errno> {
+    let link = match descriptor {
+        libc::AT_FDCWD => format!("/proc/{}/cwd", thread.0),
+        _ => format!("/proc/{}/fd/{descriptor}", thread.0),
+    };
+    through(Path::new(&link)).map_err(|_| Errno::BADF)
+}
+
+/// What one of the links in the launcher's `/proc` stands for.
+fn through(link: &Path) -> Result<Found, Errno> {
+    let stat = rustix::fs::stat(link)?;
+    let path = fs::read_link(link).ok().filter(|_| stat.st_nlink > 0);
+    let path =
+        path.and_then(|path| Some(Path::new("/").join(path.strip_prefix(MOUNT_POINT).ok()?)));
+    Ok(Found { path, stat, target: None })
+}
+
+/// Of `/proc`, a pinned task sees only its own program, folder and descriptors. The rest tells of
+/// the host and of real time.
+fn in_proc(process: Tracee, inner: &Path) -> Result<Found, Errno> {
+    let (id, path) = (process.0.to_string(), Path::new("/proc").join(inner));
+    let names: Vec<_> = inner.iter().map(OsStr::as_bytes).collect();
+    let target = match names[..] {
+        [] => None,
+        [b"self"] => Some(id.into()),
+        [first, ..] if first != id.as_bytes() => return Err(Errno::NOENT),
+        [_] | [_, b"fd"] => None,
+        [_, b"exe" | b"cwd"] | [_, b"fd", _] => through(&path)?.path,
+        _ => return Err(Errno::NOENT),
+    };
+    Ok(Found { stat: rustix::fs::lstat(&path)?, path: Some(path), target })
+}

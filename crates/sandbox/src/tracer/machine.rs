@@ -1,0 +1,93 @@
+//! The machine that a task sees: its name, its one core, its memory and its random numbers.
+
+use rustix::io::Errno;
+
+use super::{
+    Reply, Traced, Tracer,
+    tracee::{Call, Plain, Tracee},
+};
+use crate::{Cause, Limit};
+
+/// How the kernel writes a niceness of 0.
+pub(super) const DEFAULT_PRIORITY: i64 = 20;
+/// Not the heap limit, since a retry with a higher limit must give the same bytes.
+const MEMORY_BYTES: u64 = 8 << 30;
+const RANDOM_PIECE_BYTES: u64 = 64 << 10;
+/// The most that the kernel moves in one call.
+const LONGEST_READ_BYTES: u64 = 0x7fff_f000;
+
+/// One endless stream for the whole task. BLAKE3's output is specified, so no upgrade changes it.
+pub(super) struct Randomness(blake3::OutputReader);
+
+impl Randomness {
+    pub(super) fn new(seed: u64) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("regrow: a task's random numbers");
+        Self(hasher.update(&seed.to_le_bytes()).finalize_xof())
+    }
+
+    pub(super) fn fill(&mut self, bytes: &mut [u8]) {
+        self.0.fill(bytes);
+    }
+}
+
+impl Tracer<'_, '_> {
+    pub(super) fn give_random_bytes(&mut self, to: Tracee, at: u64, count: u64) -> Traced<Reply> {
+        let count = count.min(LONGEST_READ_BYTES);
+        let mut piece = vec![0; count.min(RANDOM_PIECE_BYTES) as usize];
+        for done in (0..count).step_by(RANDOM_PIECE_BYTES as usize) {
+            piece.truncate((count - done) as usize);
+            self.randomness.fill(&mut piece);
+            to.write_all(at.wrapping_add(done), &piece)?;
+        }
+        Ok(Reply::Return(count as i64))
+    }
+
+    pub(super) fn describe_system(&self, call: &Call) -> Traced<Reply> {
+        let host = if self.pins.changes(Cause::Identity) { "localhost" } else { "regrow" };
+        let mut system = libc::utsname::zeroed();
+        for (field, text) in [
+            (&mut system.sysname, "Linux"),
+            (&mut system.nodename, host),
+            (&mut system.release, "5.15.0"),
+            (&mut system.version, "#1"),
+            (&mut system.machine, "x86_64"),
+        ] {
+            field.iter_mut().zip(text.bytes()).for_each(|(place, byte)| *place = byte as i8);
+        }
+        call.thread.write(call.arguments[0], &system)?;
+        Ok(Reply::Return(0))
+    }
+
+    /// Ends the attempt if the host refuses, since another host might not.
+    pub(super) fn map_much_memory(&mut self, call: &Call) -> Traced<Reply> {
+        let result = self.run_instead(call, call.number, call.arguments)?;
+        let only_reserves = call.number == libc::SYS_mmap && call.arguments[2] == 0;
+        if result == -i64::from(libc::ENOMEM) && !only_reserves {
+            return Err(Limit::Heap.into());
+        }
+        Ok(Reply::Done)
+    }
+}
+
+pub(super) fn describe_memory(call: &Call) -> Traced<Reply> {
+    // The words of a `struct sysinfo`.
+    let mut words = [0u64; 14];
+    let [uptime, _, _, _, total, free, .., processes, _, _, unit] = &mut words;
+    (*uptime, *total, *free, *processes, *unit) = (1, MEMORY_BYTES, MEMORY_BYTES, 1, 1);
+    call.thread.write(call.arguments[0], &words)?;
+    Ok(Reply::Return(0))
+}
+
+pub(super) fn describe_cores(call: &Call) -> Traced<Reply> {
+    let [first, second, third, ..] = call.arguments;
+    if call.number == libc::SYS_getcpu {
+        call.thread.write_if_wanted(first, &0u32)?;
+        call.thread.write_if_wanted(second, &0u32)?;
+        return Ok(Reply::Return(0));
+    }
+    if second < 8 {
+        return Err(Errno::INVAL.into());
+    }
+    call.thread.write(third, &1u64)?;
+    Ok(Reply::Return(8))
+}
