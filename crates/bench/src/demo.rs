@@ -1,6 +1,6 @@
 //! The demo: one 40-stage pipeline on a real cluster, which loses a rack in the middle.
 //!
-//! The middle stage's outputs have paths, so that the demo can show by name what was lost, and can
+//! One middle stage's outputs have paths, so that the demo can show by name what was lost, and can
 //! choose a rack that holds the only copy of some of them.
 
 use std::{
@@ -26,7 +26,8 @@ use crate::{
 const STAGES: usize = 40;
 const TASKS: usize = 8;
 const RACKS: u32 = 4;
-const MIDDLE: StageIndex = StageIndex { job: 0, stage: STAGES / 2 - 1 };
+/// When half of the stages are saved, all that read this one are too, so it gains no more copies.
+const MIDDLE: StageIndex = StageIndex { job: 0, stage: STAGES / 2 - 2 };
 const DEADLINE: Duration = Duration::from_secs(600);
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
@@ -64,11 +65,11 @@ pub(crate) async fn run() -> Result<()> {
     println!("3. The same pipeline, on regrow.");
     let start = Instant::now();
     let job = testbed.submit(&plan.workload).await?[0];
-    follow(&testbed, job, MIDDLE.stage, start + DEADLINE).await?;
-    println!("   {} stages are saved after {:.1?}.\n", MIDDLE.stage + 1, start.elapsed());
+    follow(&testbed, job, STAGES / 2, start + DEADLINE).await?;
+    println!("   {} stages are saved after {:.1?}.\n", STAGES / 2, start.elapsed());
 
     let lost = lose_a_rack(&testbed).await?;
-    follow(&testbed, job, STAGES - 1, start + DEADLINE).await?;
+    follow(&testbed, job, STAGES, start + DEADLINE).await?;
     testbed.await_job(job, start + DEADLINE).await?;
     println!("5. The pipeline finished all the same, after {:.1?}.", start.elapsed());
 
@@ -103,13 +104,13 @@ fn pipeline(task_size: ByteCount, seed: u64) -> Workload {
     Workload { stored, jobs: vec![Job { stages: stages.collect() }] }
 }
 
-/// Shows the job's progress on a terminal until the stage `until` is saved.
-async fn follow(testbed: &Testbed, job: JobId, until: usize, deadline: Instant) -> Result<()> {
+/// Shows the job's progress on a terminal until its first `stages` stages are saved.
+async fn follow(testbed: &Testbed, job: JobId, stages: usize, deadline: Instant) -> Result<()> {
     let style = ProgressStyle::with_template("   {bar:40} {pos}/{len} tasks  {wide_msg}")?;
     let bar = ProgressBar::new((STAGES * TASKS) as u64).with_style(style);
     loop {
         let now = testbed.client.job(job).await?;
-        let unsaved = now.stages.iter().take(until + 1).find(|it| it.tasks_saved < it.tasks);
+        let unsaved = now.stages.iter().take(stages).find(|it| it.tasks_saved < it.tasks);
         let Some(stage) = unsaved else { break };
         if now.state.is_final() || Instant::now() > deadline {
             return testbed.await_job(job, deadline).await;

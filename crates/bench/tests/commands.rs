@@ -1,0 +1,63 @@
+//! The demo and a small `pipelines`, run as a user runs them, on real clusters.
+
+use std::{
+    io::{BufRead, BufReader},
+    path::Path,
+    process::{Command, Stdio},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+const SMALL_PIPELINES: &str = "pipelines --slots 4 --jobs 4 --task-size 256KiB";
+
+fn bench(arguments: &str, scratch: &Path) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_regrow-bench"));
+    command.args(arguments.split(' ')).env("TMPDIR", scratch);
+    command
+}
+
+/// Whether there is a file in `scratch`, or a process whose command line names it.
+fn left_something(scratch: &Path) -> std::io::Result<bool> {
+    let mut commands = std::fs::read_dir("/proc")?
+        .filter_map(|process| std::fs::read_to_string(process.ok()?.path().join("cmdline")).ok());
+    let process = commands.any(|command| command.contains(&*scratch.to_string_lossy()));
+    Ok(process || std::fs::read_dir(scratch)?.next().is_some())
+}
+
+fn stdout_of(arguments: &str) -> std::io::Result<String> {
+    let scratch = tempfile::tempdir()?;
+    let output = bench(arguments, scratch.path()).output()?;
+    let stdout = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(output.status.success(), "{stdout}{}", String::from_utf8_lossy(&output.stderr));
+    assert!(!left_something(scratch.path())?);
+    Ok(stdout)
+}
+
+#[test]
+fn the_demo_loses_files_regrows_them_and_matches_a_plain_run() {
+    let stdout = stdout_of("demo").unwrap();
+    for expected in ["lost     /results/", "regrown  /results/", "identical to the plain run's"] {
+        assert!(stdout.contains(expected), "{stdout}");
+    }
+}
+
+#[test]
+fn pipelines_survives_a_rack_and_ends_with_a_line_of_json() {
+    let stdout = stdout_of(&format!("{SMALL_PIPELINES} --only system-tmpfs,rack-loss")).unwrap();
+    let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert!(line["wrong_outputs"] == 0 && line["failed_jobs"] == 0, "{stdout}");
+    assert!(line["share_rack_loss"].is_f64() && line["share"].is_null(), "{stdout}");
+}
+
+#[test]
+fn an_interrupted_demo_leaves_nothing_behind() {
+    for step in ["1.", "3."] {
+        let scratch = tempfile::tempdir().unwrap();
+        let mut child = bench("demo", scratch.path()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap().starts_with(step)));
+        kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+        assert!(!child.wait().unwrap().success());
+        assert!(!left_something(scratch.path()).unwrap());
+    }
+}
