@@ -13,7 +13,8 @@ mod ratios;
 mod report;
 mod workload;
 
-use anyhow::Result;
+use std::process::ExitCode;
+
 use clap::Parser;
 
 /// Measures regrow on this machine. Run it through `./dev bench NAME` or `./dev demo`.
@@ -27,10 +28,15 @@ enum Command {
     NoStoreChild,
 }
 
-fn main() -> Result<()> {
-    match Command::parse() {
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
         Command::Pipelines(arguments) => machine::until_interrupted(pipelines::run(arguments)),
         Command::Demo => machine::until_interrupted(demo::run()),
         Command::NoStoreChild => no_store::serve(),
+    };
+    if let Err(error) = outcome {
+        eprintln!("regrow-bench: {error:#}");
+        return ExitCode::FAILURE;
     }
+    ExitCode::SUCCESS
 }
