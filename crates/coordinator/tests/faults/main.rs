@@ -8,4 +8,5 @@ mod failover;
 mod membership;
 mod network;
 mod restarts;
+mod sessions;
 mod speed;

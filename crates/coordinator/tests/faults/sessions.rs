@@ -1,0 +1,70 @@
+//! Workers' sessions.
+
+use std::{fs, sync::Arc};
+
+use regrow_core::{ByteCount, Command, Epoch, Hello, Incarnation, Peer, Report, WorkerInfo};
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+
+use crate::cluster::{Cluster, eventually};
+
+fn hello() -> Report {
+    let (address, host, socket) = ("127.0.0.1:1".to_owned(), String::new(), String::new());
+    let worker = WorkerInfo {
+        peer: Arc::new(Peer { name: "w0".to_owned(), address, host, socket }),
+        incarnation: Incarnation(7),
+        rack: "rack0".to_owned(),
+        pid: 1,
+        dir: String::new(),
+        memory: ByteCount::mib(64),
+        slots: 1,
+        warnings: Vec::new(),
+    };
+    Report::Hello(Box::new(Hello { worker, cluster: None, running: vec![], finished: vec![] }))
+}
+
+/// Joins as a worker and waits for the answer to a heartbeat. Gives the leader's epoch.
+async fn join(cluster: &Cluster, leader: usize) -> Epoch {
+    let alive = Report::Alive { memory_used: ByteCount::ZERO };
+    let (reports, queue) = mpsc::channel(1);
+    reports.send(vec![hello(), Report::InventoryDone, alive]).await.unwrap();
+    let session = cluster.client(leader).session(ReceiverStream::new(queue)).await;
+    let mut messages = session.unwrap().into_inner();
+    let mut commands = Vec::new();
+    while !commands.contains(&Command::Alive) {
+        commands.extend(messages.message().await.unwrap().unwrap());
+    }
+    match commands[0] {
+        Command::Welcome { epoch, .. } => epoch,
+        _ => panic!("the welcome was overtaken: {commands:?}"),
+    }
+}
+
+#[tokio::test]
+async fn every_core_welcomes_workers_with_a_higher_epoch_even_after_a_rollback() {
+    let mut cluster = Cluster::of(2).await;
+    let copy = cluster.back_up(0).await;
+    let mut epochs = Vec::new();
+    for round in 0..4 {
+        epochs.push(join(&cluster, cluster.leader(&[0, 1]).await).await);
+        (0..2).for_each(|index| cluster.kill(index));
+        if round == 2 {
+            cluster.restore(0, copy.clone());
+        }
+        (0..2).for_each(|index| cluster.start(index));
+    }
+    assert!(epochs.is_sorted_by(|earlier, later| earlier < later), "{epochs:?}");
+}
+
+#[tokio::test]
+async fn facts_are_traced_as_lines_of_json_with_the_time() {
+    let mut cluster = Cluster::prepare(1).await;
+    let trace_file = cluster.configs[0].dir.with_extension("trace");
+    cluster.configs[0].trace_file = Some(trace_file.clone());
+    cluster.create(1).await;
+    join(&cluster, 0).await;
+    let read = async || fs::read_to_string(&trace_file).ok()?.lines().next().map(str::to_owned);
+    let line: serde_json::Value = eventually("a fact", read).await.parse().unwrap();
+    assert_eq!((&line["fact"], &line["name"]), (&"worker_joined".into(), &"w0".into()));
+    assert!(line["at_us"].as_u64().unwrap() > 1_000_000_000_000_000);
+}
