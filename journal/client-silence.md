@@ -4,7 +4,7 @@
 three healthy ones: a leader holding a long poll, a relay queueing for durable storage, and a worker
 making an upload durable. A client should leave the first kind within seconds and wait for the second
 for minutes. These options were weighed on paper and then tested against scripted nodes
-(`crates/client/tests/fakes`); none was benchmarked.
+(`crates/client/tests/fakes`); only the chosen ones were timed.
 
 **Coordinators.**
 - *A short timeout for each try* breaks long polls, and abandons a leader that is merely loaded.
@@ -13,7 +13,7 @@ for minutes. These options were weighed on paper and then tested against scripte
   cut off from its peers and still reachable by the client.
 - **Chosen: ask the others.** Once a call is 0.5 s old, the client asks every coordinator whether it
   leads, and moves only when a different one says so. All of a process's calls share one such survey,
-  at most twice a second. With a paused coordinator a round takes 1.2 s. Every request is safe to
+  at most twice a second. Every request is safe to
   retry, so following a false claim costs time and nothing else.
 
 Hints have their own trap. If failure means "try the next in the list", then a follower that still
@@ -30,3 +30,14 @@ after about 4 s.
 **Blame does not last.** A reader reports the workers that failed it, and the obvious design keeps
 that list for the whole read. But a worker keeps its name across a restart, and may be where the file is
 rebuilt. Each failure is therefore reported once.
+
+**What a real cluster showed** (4 workers, `SIGSTOP`, one to four runs each on a busy machine). Both of
+these had passed the scripted tests, which assert no speeds.
+
+| case | first version | now | what was wrong |
+|---|---|---|---|
+| `stat`, first address paused, another leads | 1.23 s | 0.67 s | The survey sat out its timeout for the paused one, with the leader's claim in hand. |
+| the same, just after pausing the leader | 2.4 s | 1.9 s | The same. The rest is the election. |
+| `cat` of 100 MB, durable, its holder paused | 7.0 s | 3.0 s | The relay that the leader had named could be that same worker. The reader now asks the leader again first. |
+
+Of the last 3 s, 2 are the silence and 1 is the throttled link.

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use regrow_core::{Error, ErrorKind, Result};
 use regrow_proto::{
@@ -14,13 +14,15 @@ use regrow_proto::{
     admin::{AdminRequest, CoordinatorStatus},
     control::{self, CoordinatorClient},
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Code, Status};
 
 /// How often the coordinators are asked who leads while a call is unanswered.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a survey waits for a silent coordinator.
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(700);
+/// How long it goes on once one has said that it leads.
+const RIVAL_CLAIM_WAIT: Duration = Duration::from_millis(150);
 /// Hints add addresses, up to this many.
 const ADDRESSES_MAX: usize = 32;
 
@@ -162,14 +164,19 @@ impl Coordinators {
         {
             return recent.claims.clone();
         }
-        let answers = self.describe_all(SURVEY_TIMEOUT).await.into_iter();
-        let claims = answers.filter_map(|(address, status)| {
-            status
-                .ok()
-                .filter(|status| status.is_leader)
-                .map(|status| (address.into(), status.name))
-        });
-        survey.insert(Survey { ended: Instant::now(), claims: claims.collect() }).claims.clone()
+        let describe = |address: String| async move {
+            (self.admin(&address, AdminRequest::Describe, SURVEY_TIMEOUT).await, address)
+        };
+        let mut answers: FuturesUnordered<_> = self.addresses().into_iter().map(describe).collect();
+        let mut deadline = Instant::now() + SURVEY_TIMEOUT;
+        let mut claims = Vec::new();
+        while let Ok(Some((status, address))) = timeout_at(deadline, answers.next()).await {
+            if let Some(leader) = status.ok().filter(|status| status.is_leader) {
+                claims.push((address.into(), leader.name));
+                deadline = deadline.min(Instant::now() + RIVAL_CLAIM_WAIT);
+            }
+        }
+        survey.insert(Survey { ended: Instant::now(), claims }).claims.clone()
     }
 
     fn contact(&self, address: &str) -> Result<Contact> {

@@ -186,6 +186,7 @@ struct Trouble {
     /// The workers that have failed since the leader was last told.
     failed: Vec<String>,
     last: Error,
+    has_asked_leader: bool,
 }
 
 impl Feed {
@@ -304,10 +305,15 @@ impl Reader {
         tracing::debug!(path = %self.file.path(), %error, "a worker did not serve a read");
         // A socket that is out of reach says nothing about its worker.
         let is_at_fault = route.way != Way::Map || error.is_retryable();
-        let is_same = |other: &Route| {
-            other == route || is_at_fault && other.way == Way::Holder && other.peer == route.peer
+        // The relay may be this very worker, so the leader gets one chance to name another. No more,
+        // since a worker that has only dropped its copy is a good relay.
+        let spares_relay = self.trouble().has_asked_leader;
+        let is_ruled_out = |other: &Route| match other.way {
+            _ if other == route => true,
+            Way::Relay(_) if spares_relay => false,
+            _ => is_at_fault && other.peer == route.peer,
         };
-        self.file.0.known.lock().routes.retain(|other| !is_same(other));
+        self.file.0.known.lock().routes.retain(|other| !is_ruled_out(other));
         let trouble = self.trouble();
         if is_at_fault && !trouble.failed.contains(&route.peer.name) {
             trouble.failed.push(route.peer.name.clone());
@@ -321,6 +327,7 @@ impl Reader {
             retry: Retry::new(limit),
             failed: Vec::new(),
             last: ErrorKind::TryAgain.because("no worker has it"),
+            has_asked_leader: false,
         })
     }
 
@@ -337,6 +344,7 @@ impl Reader {
                 trouble.retry.elapsed()
             )));
         }
+        trouble.has_asked_leader = true;
         let failed = std::mem::take(&mut trouble.failed);
         let wait = LOCATE_WAIT.min(trouble.retry.remaining());
         let in_context = |error: Error| error.kind.because(format!("cannot read {path}: {error}"));

@@ -101,6 +101,18 @@ async fn a_slow_relay_is_waited_for_and_a_paused_one_is_not() {
 }
 
 #[tokio::test]
+async fn a_holder_that_just_failed_is_not_tried_again_as_the_relay() {
+    let bytes = sample(SIZE);
+    let bad = FakeWorker::start("bad", &bytes, Flaw::HangsUpInChunk(0)).await;
+    let good = FakeWorker::start("good", &bytes, Flaw::None).await;
+    let answers = [located(&bytes, &[&bad], Some(&bad)), located(&bytes, &[], Some(&good))];
+    let mut answers = answers.into_iter();
+    let leader = FakeCoordinator::leader(move |_| Ok(answers.next().unwrap())).await;
+    assert!(client_of(&[&leader]).remote().read(&path()).await.unwrap() == bytes);
+    assert_eq!(bad.log.lock().requests.len(), 1);
+}
+
+#[tokio::test]
 async fn a_reader_reports_the_failed_holder_and_waits_for_the_rebuild() {
     let bytes = sample(SIZE);
     let lost = FakeWorker::start("lost", &bytes, Flaw::HangsUpInChunk(1)).await;
