@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     Core,
-    namespace::{Claims, claims_of},
+    namespace::{Claim, Claims, claims_of},
 };
 use crate::{
     ContentHash, Error, ErrorKind, FileId, FilePath, InputSource, JobId, JobSpec, Keep, Mapping,
@@ -62,7 +62,8 @@ impl Core {
             let next = self.plan_stage(job, id, stage, &earlier).map_err(in_stage)?;
             for claim in claims_of(&next.plan.naming) {
                 let is_own = claims.rival_of(&claim).is_none();
-                require(is_own, || "the job writes a path twice".into()).map_err(in_stage)?;
+                let (Claim::Path(path) | Claim::Prefix(path)) = &claim;
+                require(is_own, || format!("the job writes {path} twice")).map_err(in_stage)?;
                 self.check_free(&claim)?;
                 claims.add(claim, id);
             }
@@ -269,7 +270,7 @@ fn check_shape(tasks: u32, outputs: u32, inputs: &[Edge]) -> Result<()> {
 
 fn plan_naming(spec: &StageSpec, tasks: u32) -> Result<Naming> {
     let is_allowed = |path: &FilePath| {
-        require(!path.is_internal(), || format!("the bucket {} is the store's own", path.bucket()))
+        require(!path.is_internal(), || format!("{path} is in a bucket that is the store's own"))
     };
     match &spec.naming {
         Naming::Unnamed => Ok(Naming::Unnamed),
