@@ -168,7 +168,7 @@ impl NodeLine {
             leader: status.is_leader,
             address,
             load: None,
-            condition: status.waiting_for,
+            condition: status.waiting_for.map(|what| format!("waiting for {what}")),
             warnings: status.warnings,
         }
     }

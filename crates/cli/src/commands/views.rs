@@ -102,8 +102,8 @@ impl View for Explanation {
         let mut lines = self.file.as_ref().map_or(vec![("saved", "not yet".into())], file_fields);
         lines.push(("waiting for", list(&self.waiting_for)));
         if !self.rebuild.is_empty() {
-            let stages = self.rebuild.iter().map(|(name, tasks)| format!("{name} ({tasks} tasks)"));
-            lines.push(("if lost, reruns", list(stages)));
+            let stages = self.rebuild.iter().map(|(name, tasks)| format!("{tasks} of {name}"));
+            lines.push(("tasks to rerun if lost", list(stages)));
             lines.push(("which first took", time(self.rebuild_task_time)));
         }
         fields(lines)

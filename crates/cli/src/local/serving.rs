@@ -89,7 +89,7 @@ async fn caught_up_leader(cluster: &Cluster, token: &Token) -> Check<Node> {
     for node in awake(cluster, Role::Coordinator) {
         let status = admin(&node, token, AdminRequest::Describe).await?;
         if let Some(what) = status.waiting_for {
-            return Err(Obstacle(node, format!("is waiting: {what}")));
+            return Err(Obstacle(node, format!("is waiting for {what}")));
         } else if status.is_leader {
             leader = Ok(node);
         }
