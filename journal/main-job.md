@@ -21,9 +21,9 @@ asked of it. All figures below are from a shared 32-core VM with builds running 
 |---|---|
 | Stage sizes | Tasks a stage (median 7.5, sigma 0.6, 2 to 32) times bytes a task (median 10 MiB, sigma 0.7). A product of log-normals is one; after truncation its sigma is about 0.8. |
 | Truncation | Bytes a task are cut at a quarter and at four times the median, which is two sigmas each way. A skewed partition is at most 80 MiB. So a task's files are at most 160 MiB, about a third of a worker on 32 cores. |
-| Skew | One partition of every shuffle is 3 times each other. Its merge is a straggler, and the next stage evens it out. Letting skew last until the next shuffle would make nearly every stage's charge that of a straggler, and so about double the budget and the memory derived from it. |
+| Skew | One partition of every shuffle is 3 times each other. Its merge is a straggler, and the next stage evens it out. Letting skew last until the next shuffle would make nearly every stage's charge that of a straggler, and so, by our estimate, double the budget and the memory derived from it. |
 | Incompressible half | By job, not by stage, or a checkpointer could always find a compressible cut. Each job takes whichever format has fewer bytes so far. |
-| Inputs | Of four jobs, one has an upload of its own, two read a Zipf-chosen shared data set, and one reads a stage of one of the 8 jobs before it. About one stage in seven joins a Zipf-chosen 4 MiB table. |
+| Inputs | Of four jobs, one has an upload of its own, two read a Zipf-chosen shared data set, and one reads a stage of one of the 8 jobs before it. About one stage in six joins a Zipf-chosen 4 MiB table. |
 | Kept outputs | Last stages and handed-off stages, of ordinary sizes: 2.1 GiB for 16 jobs. At full size that is over half of the cluster's memory, so they have to be checkpointed or evicted as the run goes. |
 | Arrival | All jobs at once, so a job's time includes its wait behind older ones. |
 
@@ -35,7 +35,14 @@ operator first checksums all its inputs and salts every row that it writes with 
 anywhere changes every row of the job's final output. Outputs are read back in full after the clock stops and
 compared by BLAKE3, which is not the digest that the store checks with. A job with a wrong or missing output
 does not count. The store may leave a lost output that no task reads until it is read back, so the table shows
-how long that took and how many tasks it reran.
+how long that took and how many tasks it reran (in a run of 16 jobs: 1.7 s and 141, beside 202 on the clock).
+
+**The rack** is the one with the most memory in use, at half of the time that the run with no fault took. Its
+workers get `kill -9` and stay dead. A coordinator in that rack is spared: losing the leader is a measure of its own.
+
+**The ratio does not cancel noise that changes within a run.** With builds starting and ending beside it, a run
+of 16 jobs gave a share of 1.18, and 1.36 with the rack lost; its median task had taken 107 ms with no store. So
+the benchmark warns when it starts on a busy machine, and a run whose median task is far from 50 ms is suspect.
 
 ## Calibrating the operators
 10 MiB in 50 ms is about 600 ns for a 128-byte row, far more than sorting or merging takes, and spinning was

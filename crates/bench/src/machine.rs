@@ -14,6 +14,18 @@ pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
+/// Other work that slows only the no-store run raises every share, even past 1.
+pub(crate) fn warn_if_busy() -> Result<()> {
+    let loads = std::fs::read_to_string("/proc/loadavg")?;
+    let load: f64 = loads.split(' ').next().unwrap_or_default().parse()?;
+    if load > cores() as f64 / 4.0 {
+        println!(
+            "The load average is {load}. If other work is still running, do not trust the shares."
+        );
+    }
+    Ok(())
+}
+
 pub(crate) fn program_beside_this_one(name: &str) -> Result<PathBuf> {
     let path = std::env::current_exe()?.with_file_name(name);
     ensure!(path.exists(), "{} is missing: run `./dev build`", path.display());

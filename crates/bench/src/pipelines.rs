@@ -85,6 +85,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
     let slots = arguments.slots.map_or(machine::cores().max(2), usize::from);
     println!("pipelines, with --seed {seed}, on {slots} slots and {} cores", machine::cores());
+    machine::warn_if_busy()?;
     let workload = arguments.shape(slots).draw(seed);
     let scratch = Scratch::new_in(&std::env::temp_dir())?;
     let inputs = Inputs::generate(&workload, scratch.path()).await?;
