@@ -130,7 +130,7 @@ impl Sessions {
     fn accept(&mut self, contact: &Contact, cluster: ClusterId, epoch: Epoch) -> Result<(), End> {
         let before = self.worker.holdings.cluster();
         if before != Some(cluster) {
-            self.worker.holdings.reset(Some(cluster));
+            self.worker.reset(Some(cluster));
             self.highest_epoch = epoch;
             if let Some(before) = before {
                 // The hello and the queued inventory tell of the other cluster, so it starts over.
@@ -185,7 +185,10 @@ impl Sessions {
         match command {
             Command::Welcome { .. } | Command::Alive => {}
             Command::Run(spec) => attempt::start(worker, *spec),
-            Command::Settle(attempts) => worker.holdings.settle(&attempts),
+            Command::Settle(attempts) => {
+                worker.holdings.settle(&attempts);
+                worker.attempts.withdraw_settled();
+            }
             Command::Drop(files) => worker.holdings.drop_copies(&files),
             Command::Upload { object, files } => {
                 let upload = checkpoint::upload(worker.clone(), object, &files, outbox.clone());

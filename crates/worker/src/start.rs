@@ -58,7 +58,7 @@ pub fn run(mut config: Config) -> anyhow::Result<()> {
     let control = Builder::new_current_thread().enable_all().build()?;
     let why = control.block_on(until_told_to_exit(worker.clone()))?;
     tracing::info!(why, "the worker is exiting");
-    worker.holdings.reset(None);
+    worker.reset(None);
     let _ = fs::remove_file(worker.config.dir.join(SOCKET_NAME));
     control.shutdown_background();
     data.shutdown_timeout(EXIT_PATIENCE);

@@ -69,6 +69,12 @@ impl Worker {
         }))
     }
 
+    /// Ends every attempt and drops every copy, to start afresh as a member of `cluster`.
+    pub(crate) fn reset(&self, cluster: Option<ClusterId>) {
+        self.holdings.reset(cluster);
+        self.attempts.withdraw_settled();
+    }
+
     /// The worker's cluster and its checkpoints. Nothing is set up until they are first needed.
     pub(crate) fn checkpoints(&self) -> Result<(ClusterId, Checkpoints)> {
         let cluster = self.holdings.cluster().ok_or_else(|| {

@@ -1,18 +1,17 @@
 //! The blocking part of an attempt: running its program in a slot, and digesting what it wrote.
 
 use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
-use regrow_core::{CHUNK_SIZE, Outcome, Success, TaskSpec};
+use regrow_core::{CHUNK_SIZE, Outcome, Success};
 use regrow_sandbox::{Sandbox, Spec};
-use tokio::sync::OwnedSemaphorePermit;
-use tokio_util::sync::CancellationToken;
 
 use super::{
-    aborted, command,
+    Attempt, aborted, command,
     programs::Program,
     trace::Timings,
     watch::{Claim, Watch},
@@ -32,9 +31,7 @@ pub(super) struct Slot {
 
 /// An attempt that has its memory, its inputs and its program.
 pub(super) struct Ready {
-    pub(super) worker: Arc<Worker>,
-    pub(super) spec: Arc<TaskSpec>,
-    pub(super) settled: CancellationToken,
+    pub(super) attempt: Attempt,
     pub(super) claim: Claim,
     pub(super) inputs: Needs,
     pub(super) program: Option<Arc<Program>>,
@@ -42,7 +39,7 @@ pub(super) struct Ready {
 }
 
 /// One successful run of a program.
-struct Run {
+pub(super) struct Run {
     outputs: Outputs,
     run_time: Duration,
 }
@@ -61,22 +58,38 @@ impl Slot {
 }
 
 impl Ready {
-    /// Gives up the slot as soon as the program has ended, so that the next one runs meanwhile.
-    pub(super) fn execute(
-        &mut self,
-        permit: OwnedSemaphorePermit,
-    ) -> Result<(Success, Vec<Arc<FileCopy>>), Outcome> {
-        let idle = self.worker.attempts.idle_slots.lock().pop();
-        let mut slot = idle.map_or_else(|| Slot::start(&self.worker), Ok)?;
-        let run = self.run(&mut slot);
-        self.inputs = Needs::default();
-        match slot.workspace.clear() {
-            Ok(()) => self.worker.attempts.idle_slots.lock().push(slot),
-            Err(error) => tracing::warn!(%error, "cannot empty a slot, so it is made anew"),
-        }
-        drop(permit);
+    pub(super) fn is_settled(&self) -> bool {
+        self.attempt.settled.is_cancelled()
+    }
 
-        let Run { outputs, run_time } = run?;
+    /// All that needs a slot. The slot is started if it is `None`, and is left empty for the next.
+    pub(super) fn run_in(&mut self, slot: &mut Option<Slot>) -> Result<Run, Outcome> {
+        self.timings.waiting = self.attempt.arrived.elapsed();
+        surviving_panics(|| {
+            let mut taken = slot.take().map_or_else(|| Slot::start(&self.attempt.worker), Ok)?;
+            let run = self.run(&mut taken);
+            match taken.workspace.clear() {
+                Ok(()) => *slot = Some(taken),
+                Err(error) => tracing::warn!(%error, "cannot empty a slot, so it is made anew"),
+            }
+            run
+        })
+    }
+
+    /// All that needs none: digesting the outputs, and reporting.
+    pub(super) fn conclude(mut self, run: Result<Run, Outcome>) {
+        self.inputs = Needs::default();
+        let (outcome, copies) = match surviving_panics(|| self.seal(run?)) {
+            Ok((success, copies)) => (Outcome::Succeeded(success), copies),
+            Err(outcome) => (outcome, Vec::new()),
+        };
+        // The leader counts on the reservation being over when it hears the result.
+        drop(self.claim);
+        self.attempt.finish(outcome, copies, self.timings);
+    }
+
+    fn seal(&mut self, run: Run) -> Result<(Success, Vec<Arc<FileCopy>>), Outcome> {
+        let Run { outputs, run_time } = run;
         self.watch().admit(&outputs)?;
         let hashing = Instant::now();
         let copies = digest(outputs).map_err(aborted)?;
@@ -89,18 +102,18 @@ impl Ready {
     /// Does whatever the attempt's purpose calls for in its slot. As yet that is one run, unpinned,
     /// for every purpose.
     fn run(&mut self, slot: &mut Slot) -> Result<Run, Outcome> {
-        slot.workspace.link_inputs(&self.spec.inputs, &self.inputs).map_err(aborted)?;
+        slot.workspace.link_inputs(&self.attempt.spec.inputs, &self.inputs).map_err(aborted)?;
         let launch = self.launch(&slot.workspace);
         self.run_once(slot, &launch)
     }
 
     fn launch(&self, workspace: &Workspace) -> Spec {
         let Workspace { inputs, outputs, scratch, .. } = workspace;
-        let mut launch = Spec::new(command::expand(&self.spec), inputs, outputs, scratch);
-        launch.environment = self.spec.recipe.environment.clone();
+        let mut launch = Spec::new(command::expand(&self.attempt.spec), inputs, outputs, scratch);
+        launch.environment = self.attempt.spec.recipe.environment.clone();
         launch.program = self.program.as_ref().map(|program| program.folder.clone());
-        launch.runtime = self.spec.recipe.runtime.iter().map(PathBuf::from).collect();
-        launch.limits = self.spec.limits;
+        launch.runtime = self.attempt.spec.recipe.runtime.iter().map(PathBuf::from).collect();
+        launch.limits = self.attempt.spec.limits;
         launch
     }
 
@@ -117,7 +130,9 @@ impl Ready {
         let exit = exit?;
         self.timings.run_time = exit.run_time;
         let outputs = if exit.status.is_success() {
-            slot.workspace.take_outputs(&self.worker.tmpfs, self.spec.outputs).map_err(aborted)?
+            slot.workspace
+                .take_outputs(&self.attempt.worker.tmpfs, self.attempt.spec.outputs)
+                .map_err(aborted)?
         } else {
             Err(format!("the program {}", exit.status))
         };
@@ -128,8 +143,18 @@ impl Ready {
     }
 
     fn watch(&mut self) -> Watch<'_> {
-        Watch { worker: &self.worker, claim: &mut self.claim, settled: &self.settled }
+        Watch {
+            worker: &self.attempt.worker,
+            claim: &mut self.claim,
+            settled: &self.attempt.settled,
+        }
     }
+}
+
+/// A bug must cost one attempt, and not a slot and a leader that waits for ever.
+fn surviving_panics<T>(step: impl FnOnce() -> Result<T, Outcome>) -> Result<T, Outcome> {
+    let panicked = |_| aborted("the worker hit a bug; its log has the details");
+    catch_unwind(AssertUnwindSafe(step)).map_err(panicked)?
 }
 
 fn digest(outputs: Outputs) -> std::io::Result<Vec<Arc<FileCopy>>> {

@@ -17,13 +17,11 @@ use std::{
 };
 
 use anyhow::Context;
-use parking_lot::Mutex;
 use regrow_core::{AttemptResult, Outcome, TaskSpec};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
 
 use self::{
-    execute::{Ready, Slot},
+    execute::Ready,
     programs::Programs,
     slots::{Slots, Turn},
     trace::{Timings, Trace},
@@ -43,8 +41,7 @@ const WAITING_MAX: usize = 1024;
 
 /// What all attempts share.
 pub(crate) struct Attempts {
-    slots: Slots,
-    idle_slots: Mutex<Vec<Slot>>,
+    slots: Arc<Slots>,
     programs: Programs,
     trace: Option<Trace>,
 }
@@ -54,10 +51,14 @@ impl Attempts {
         let open = |path| Trace::open(path).with_context(|| format!("cannot open {path:?}"));
         Ok(Self {
             slots: Slots::new(config.slots),
-            idle_slots: Mutex::default(),
             programs: Programs::new(config.dir.join("programs"))?,
             trace: config.trace_file.as_deref().map(open).transpose()?,
         })
+    }
+
+    /// To be called after attempts have been settled. Those that are not waiting end by themselves.
+    pub(crate) fn withdraw_settled(&self) {
+        self.slots.withdraw_settled();
     }
 }
 
@@ -79,6 +80,7 @@ pub(crate) fn start(worker: &Arc<Worker>, spec: TaskSpec) {
     worker.data.spawn(attempt.run(needs, ticket, turn));
 }
 
+#[derive(Clone)]
 struct Attempt {
     worker: Arc<Worker>,
     spec: Arc<TaskSpec>,
@@ -88,37 +90,14 @@ struct Attempt {
 
 impl Attempt {
     async fn run(self, needs: Needs, ticket: Ticket, turn: Turn) {
-        let prepared = self.settled.run_until_cancelled(self.prepare(needs, ticket, turn)).await;
-        let (mut ready, permit) = match prepared {
-            Some(Ok(prepared)) => prepared,
-            Some(Err(outcome)) => return self.finish(outcome, Vec::new(), Timings::default()),
-            None => return,
-        };
-        let this = Arc::new(self);
-        let attempt = this.clone();
-        let blocking = tokio::task::spawn_blocking(move || {
-            let result = ready.execute(permit);
-            let timings = ready.timings;
-            // The leader counts on the reservation being over when it hears the result.
-            drop(ready);
-            match result {
-                Ok((success, copies)) => {
-                    attempt.finish(Outcome::Succeeded(success), copies, timings)
-                }
-                Err(outcome) => attempt.finish(outcome, Vec::new(), timings),
-            }
-        });
-        if let Err(error) = blocking.await {
-            this.finish(aborted(error), Vec::new(), Timings::default());
+        match self.settled.run_until_cancelled(self.prepare(needs, ticket)).await {
+            Some(Ok(ready)) => self.worker.attempts.slots.submit(ready, turn).await,
+            Some(Err(outcome)) => self.finish(outcome, Vec::new(), Timings::default()),
+            None => {}
         }
     }
 
-    async fn prepare(
-        &self,
-        needs: Needs,
-        ticket: Ticket,
-        turn: Turn,
-    ) -> Result<(Ready, OwnedSemaphorePermit), Outcome> {
+    async fn prepare(&self, needs: Needs, ticket: Ticket) -> Result<Ready, Outcome> {
         let Self { worker, spec, .. } = self;
         let (memory, inputs_size) = (worker.room.memory, needs.footprint());
         if inputs_size > memory {
@@ -136,12 +115,8 @@ impl Attempt {
             needs.fetch(worker, for_inputs),
             worker.attempts.programs.get(&worker.client, &spec.recipe.bundle),
         )?;
-        let fetching = fetching.elapsed();
-
-        let permit = turn.wait().await;
-        let timings = Timings { waiting: self.arrived.elapsed(), fetching, ..Timings::default() };
-        let (worker, spec, settled) = (worker.clone(), spec.clone(), self.settled.clone());
-        Ok((Ready { worker, spec, settled, claim, inputs: needs, program, timings }, permit))
+        let timings = Timings { fetching: fetching.elapsed(), ..Timings::default() };
+        Ok(Ready { attempt: self.clone(), claim, inputs: needs, program, timings })
     }
 
     fn finish(&self, outcome: Outcome, outputs: Vec<Arc<FileCopy>>, timings: Timings) {

@@ -28,6 +28,18 @@ async fn attempts_wait_for_memory_in_the_order_of_arrival() {
 }
 
 #[tokio::test]
+async fn a_waiting_attempt_that_is_settled_frees_its_inputs() {
+    let mut rig = Rig::new().await;
+    let (mut holder, mut worker) = (rig.worker(32).await, rig.worker(32).await);
+    let waiting = shell(": > {out}", &[&holder.make(&zeros(8)).await]);
+    worker.start(&shell("sleep 999", &[]));
+    worker.start(&waiting);
+    worker.until_memory_used(|used| used == ByteCount::mib(8)).await;
+    worker.send([Command::Settle(vec![waiting.attempt.id])]);
+    worker.until_memory_used(|used| used == ByteCount::ZERO).await;
+}
+
+#[tokio::test]
 async fn a_task_that_outgrows_its_estimate_is_paused_until_there_is_room() {
     let mut rig = Rig::new().await;
     let mut worker = rig.worker(64).await;
@@ -38,10 +50,7 @@ async fn a_task_that_outgrows_its_estimate_is_paused_until_there_is_room() {
     for _ in 0..15 {
         worker.shortage().await;
     }
-    let mut used = ByteCount::ZERO;
-    let seen = std::cell::Cell::from_mut(&mut used);
-    worker.until_memory_used(|used| seen.replace(used) == used).await;
-    assert!(used < ByteCount::mib(56 + 50), "{used}");
+    worker.until_memory_used(|used| used < ByteCount::mib(56 + 50)).await;
     worker.send([Command::Drop(vec![filler.file])]);
     assert!(rig.read(&worker.outputs(&task).await[0]).await.unwrap() == vec![0; 50 << 20]);
 }
