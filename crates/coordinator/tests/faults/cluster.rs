@@ -49,7 +49,7 @@ pub(crate) struct Cluster {
     pub(crate) token: Token,
     pub(crate) log_retention: ByteCount,
     processes: Vec<Option<Child>>,
-    cut: watch::Sender<Option<Cut>>,
+    cut: watch::Sender<Cut>,
     dir: TempDir,
 }
 
@@ -58,7 +58,7 @@ impl Cluster {
     pub(crate) async fn prepare(count: usize) -> Self {
         let (dir, token) = (TempDir::new().unwrap(), Token::generate());
         token.write(&dir.path().join("token")).unwrap();
-        let cut = watch::Sender::new(None);
+        let cut = watch::Sender::new(Cut::Nobody);
         // Loopback addresses of its own, so that no port can be taken while a process is down.
         let (high, low) = (rand::random_range(1..=254), rand::random::<u8>());
         let mut configs = Vec::new();
@@ -138,12 +138,19 @@ impl Cluster {
 
     /// Returns once the cut is in force.
     pub(crate) async fn cut_off(&self, index: usize) {
-        self.cut.send_replace(Some(Cut { index, pid: self.pid(index) }));
+        self.cut.send_replace(Cut::Off { index, pid: self.pid(index) });
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 
+    /// Loses whatever a cut has held up, and heals it.
+    pub(crate) async fn drop_connections(&self) {
+        self.cut.send_replace(Cut::Connections);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        self.heal();
+    }
+
     pub(crate) fn heal(&self) {
-        self.cut.send_replace(None);
+        self.cut.send_replace(Cut::Nobody);
     }
 
     pub(crate) fn empty_disk(&self, index: usize) {

@@ -7,19 +7,20 @@ use tokio::{
     sync::watch,
 };
 
-/// The coordinator that is cut off from the others. Tests can still reach it directly.
+/// What the proxies are doing. Tests can always reach a coordinator directly.
 #[derive(Clone, Copy)]
-pub(crate) struct Cut {
-    pub(crate) index: usize,
-    pub(crate) pid: u32,
+pub(crate) enum Cut {
+    Nobody,
+    Off {
+        index: usize,
+        pid: u32,
+    },
+    /// Every connection is closed, and what it held is lost.
+    Connections,
 }
 
 /// Starts the proxy of coordinator `index`, which listens on `target`. Gives the proxy's address.
-pub(crate) async fn proxy(
-    index: usize,
-    target: String,
-    cut: watch::Receiver<Option<Cut>>,
-) -> String {
+pub(crate) async fn proxy(index: usize, target: String, cut: watch::Receiver<Cut>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
@@ -35,7 +36,7 @@ async fn relay(
     index: usize,
     mut caller: TcpStream,
     target: String,
-    mut cut: watch::Receiver<Option<Cut>>,
+    mut cut: watch::Receiver<Cut>,
 ) -> io::Result<()> {
     let port = caller.peer_addr()?.port();
     let mut callee = TcpStream::connect(target).await?;
@@ -44,7 +45,11 @@ async fn relay(
     let mut copy = std::pin::pin!(tokio::io::copy_bidirectional(&mut caller, &mut callee));
     loop {
         let now = *cut.borrow_and_update();
-        let is_cut = now.is_some_and(|cut| cut.index == index || uses_port(cut.pid, port));
+        let is_cut = match now {
+            Cut::Nobody => false,
+            Cut::Off { index: cut, pid } => cut == index || uses_port(pid, port),
+            Cut::Connections => return Ok(()),
+        };
         tokio::select! {
             biased;
             changed = cut.changed() => changed.map_err(io::Error::other)?,

@@ -6,7 +6,7 @@ use regrow_core::ByteCount;
 use regrow_proto::admin::AdminRequest;
 
 use crate::{
-    cluster::{Cluster, eventually, write},
+    cluster::{Cluster, WATCH_TIME, eventually, read, write},
     failover::Load,
 };
 
@@ -77,7 +77,27 @@ async fn an_emptied_coordinator_elects_nobody_who_lacks_what_it_forgot() {
     cluster.assert_has(ALL, "precious").await;
 }
 
-/// This also shows that the two tests above would lose the entry without rule 9.
+#[tokio::test]
+async fn a_coordinator_that_has_only_heard_of_an_entry_votes_for_nobody_who_lacks_it() {
+    let (mut cluster, [a, b, c]) = strand_an_entry(false).await;
+    cluster.waits_for(b, &cluster.address(a)).await;
+    // A answers B's question, and is gone again before it can be elected and pass the entry on.
+    cluster.kill(a);
+    cluster.drop_connections().await;
+    cluster.start(a);
+    let has_heard = async || {
+        let what = cluster.describe(b).await.waiting_for.unwrap_or_default();
+        (!what.contains(&cluster.address(a))).then_some(())
+    };
+    eventually("B to hear from A", has_heard).await;
+    cluster.cut_off(a).await;
+    // On a slow machine A may have been in time, and then they rightly answer.
+    _ = tokio::time::timeout(WATCH_TIME, cluster.assert_has(&[b, c], "precious")).await;
+    cluster.heal();
+    cluster.assert_has(ALL, "precious").await;
+}
+
+/// This also shows that the tests above would lose the entry without rule 9.
 #[tokio::test]
 async fn an_operator_can_force_a_start_at_the_price_of_what_was_forgotten() {
     let (cluster, [a, b, c]) = strand_an_entry(false).await;
@@ -85,7 +105,7 @@ async fn an_operator_can_force_a_start_at_the_price_of_what_was_forgotten() {
     cluster.admin_done(b, AdminRequest::ForceStart).await;
     cluster.write(&[b, c], "after").await;
     let leader = cluster.leader(&[b, c]).await;
-    let answer = cluster.client(leader).call(crate::cluster::read("precious")).await;
+    let answer = cluster.client(leader).call(read("precious")).await;
     assert_eq!(answer.unwrap().into_inner().unwrap_err().kind, regrow_core::ErrorKind::NotFound);
 }
 
