@@ -53,3 +53,9 @@ Until it does it may count B for an entry that B has lost, which is safe: the fl
 Empty disks never make a cluster by themselves, or losing them all would silently give a new, empty
 one. `Create` goes ahead only if every coordinator named answers and has no log. Each is first given
 the cluster's id, which every Raft message carries, so a disk from another cluster is kept out too.
+
+## Do the tests see it?
+With the limit on early votes removed, `a_coordinator_that_has_only_heard_of_an_entry_votes_for_nobody_who_lacks_it`
+loses the entry. With the confirmation of reads removed, both tests of a deposed leader fail. With
+the vote for nobody removed, **no test fails**: other messages usually bring the term first, and the
+window is too narrow to hit with real processes. That part rests on the argument above.
