@@ -2,11 +2,12 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use regrow_client::{Client, Config};
 use regrow_core::{ByteRate, Settings};
 use regrow_proto::{Token, admin::AdminRequest};
-use serde_json::json;
+use regrow_sandbox::Finding;
+use serde_json::{Value, json};
 
 use super::output::{self, Format};
 
@@ -86,7 +87,21 @@ impl Drain {
     }
 }
 
+/// Fails only if the machine can run no tasks at all.
 pub(crate) fn doctor(format: Format) -> Result<()> {
-    regrow_sandbox::Sandbox::start(regrow_sandbox::Config::default())?;
-    format.print(json!({ "ok": true }), "This machine can run tasks.")
+    let probe = regrow_sandbox::probe();
+    let finding = |finding: &Finding| {
+        let Finding { feature, problem } = finding;
+        let (loss, fix) = problem.as_ref().map(|_| (feature.loss(), feature.fix())).unzip();
+        json!({ "feature": feature, "problem": problem, "loss": loss, "fix": fix })
+    };
+    let json = json!({
+        "can_run_tasks": probe.can_run_tasks(),
+        "can_pin": probe.can_pin(),
+        "findings": Value::from_iter(probe.findings.iter().map(finding)),
+    });
+    let lines: Vec<String> = probe.findings.iter().map(Finding::to_string).collect();
+    format.print(json, lines.join("\n"))?;
+    ensure!(probe.can_run_tasks(), "this machine can run no tasks until that is fixed");
+    Ok(())
 }

@@ -29,7 +29,7 @@ fn a_client_with_no_cluster_is_told_how_to_get_one() {
 
 #[test]
 fn the_doctor_finds_that_this_machine_can_run_tasks() {
-    assert_eq!(User::new().json("doctor")["ok"], true);
+    assert_eq!(User::new().json("doctor")["can_run_tasks"], true);
 }
 
 #[test]
