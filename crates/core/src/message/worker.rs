@@ -85,6 +85,7 @@ pub enum Command {
     /// Answers each [`Report::Alive`], so that a worker can tell a silent leader from an idle one.
     Alive,
     /// Run a task. Attempts take slots in the order sent, and may fetch inputs while they wait.
+    /// One that is slow to get its inputs is overtaken by the next.
     Run(Box<TaskSpec>),
     /// End these attempts if they are running, and forget them. No result is wanted.
     /// Outputs that were already reported stay until they are dropped.
