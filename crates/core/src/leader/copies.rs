@@ -39,7 +39,7 @@ impl Core {
         if !was_available {
             self.on_available(id);
         }
-        self.retire_if_dead(id);
+        self.on_unwanted(id);
     }
 
     /// Tells a worker to drop its copy. This is the only way in which one is ever dropped (rule 6).
@@ -48,6 +48,7 @@ impl Core {
         let worker = &mut self.workers[session];
         if worker.copies.remove(&id) {
             worker.copy_bytes -= footprint(copy.content.size);
+            worker.cached.remove(id);
             self.command(session, Command::Drop(vec![copy]));
             self.forget_holder(session, id);
         }
@@ -98,22 +99,23 @@ impl Core {
         if is_named && stage.plan.keep == Keep::UntilConsumed && stage.status.dependents > 0 {
             self.remove_name(id);
         } else {
-            self.retire_if_dead(id);
+            self.on_unwanted(id);
         }
     }
 
-    /// Lets go of the copies of a file that nobody can ask for any more. While a descendant's
-    /// lineage crosses it they are only the first to be evicted, since until then they can shorten
-    /// a rebuild or be part of a cheap cut.
-    pub(super) fn retire_if_dead(&mut self, id: FileId) {
-        if self.graph.is_live(id) {
-            return;
-        }
-        if self.graph[id.stage].status.dependents == 0 {
+    /// Nobody may be waiting for a file any more. If nobody can ask for it either, its copies go,
+    /// unless a descendant's lineage crosses it: then they can still shorten a rebuild or be part of
+    /// a cheap cut. Those, and copies of a durable file, stay until their memory is wanted.
+    pub(super) fn on_unwanted(&mut self, id: FileId) {
+        let (stage, file) = (&self.graph[id.stage], &self.graph[id]);
+        let is_live = stage.is_live(file);
+        if !is_live && stage.status.dependents == 0 {
             return self.drop_all_copies(id);
         }
-        for &holder in &self.graph[id].holders {
-            self.workers[holder].dead.push_back(id);
+        if !is_live || file.is_durable() && file.readers == 0 {
+            for &holder in &file.holders {
+                self.workers[holder].cached.touch(id);
+            }
         }
     }
 }

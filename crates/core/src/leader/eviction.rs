@@ -2,14 +2,15 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use rustc_hash::FxHashSet;
+use hashlink::LinkedHashSet;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::{Core, copies::footprint, link::Reason};
 use crate::{ByteCount, FileId, Moment, SessionId};
 
-/// Copies of deleted files may fill this share of a worker's memory. The rest is headroom, so that
-/// a task that outgrows its estimate seldom has to wait.
-const DEAD_SHARE_MAX: f64 = 0.7;
+/// [`Cached`] copies may fill this share of a worker's memory. The rest is headroom, so that a task
+/// that outgrows its estimate seldom has to wait.
+const CACHED_SHARE_MAX: f64 = 0.8;
 /// Above the first share, other copies are evicted down to the second.
 const LIVE_SHARE_MAX: f64 = 0.9;
 const LIVE_SHARE_GOAL: f64 = 0.8;
@@ -17,6 +18,20 @@ const LIVE_SHARE_GOAL: f64 = 0.8;
 const SHORTAGE_LIFE: Duration = Duration::from_millis(300);
 /// How long to leave a worker's copies alone after a look at all of them freed too little.
 const SEARCH_PAUSE: Duration = Duration::from_millis(40);
+
+/// A worker's copies that cost nothing to drop, in the order in which they were last of use.
+#[derive(Default)]
+pub(super) struct Cached(LinkedHashSet<FileId, FxBuildHasher>);
+
+impl Cached {
+    pub(super) fn touch(&mut self, file: FileId) {
+        self.0.insert(file);
+    }
+
+    pub(super) fn remove(&mut self, file: FileId) {
+        self.0.remove(&file);
+    }
+}
 
 /// What a worker has said that it lacks.
 #[derive(Default)]
@@ -54,7 +69,7 @@ impl Core {
             if self.workers.get(session).is_none() {
                 continue;
             }
-            self.evict_dead(session);
+            self.evict_cached(session);
             let is_rested = self.workers[session].shortage.next_search <= self.now;
             if is_rested && self.excess(session, LIVE_SHARE_MAX) > ByteCount::ZERO {
                 self.evict_by_cost(session);
@@ -78,19 +93,17 @@ impl Core {
     }
 
     /// The usual case, which looks only at the copies that it drops.
-    fn evict_dead(&mut self, session: SessionId) {
-        for _ in 0..self.workers[session].dead.len() {
-            let worker = &self.workers[session];
-            let Some(&file) = worker.dead.front() else { return };
-            let is_dead = worker.copies.contains(&file) && !self.graph.is_live(file);
-            if is_dead && self.excess(session, DEAD_SHARE_MAX) == ByteCount::ZERO {
+    fn evict_cached(&mut self, session: SessionId) {
+        for _ in 0..self.workers[session].cached.0.len() {
+            if self.excess(session, CACHED_SHARE_MAX) == ByteCount::ZERO {
                 return;
             }
-            self.workers[session].dead.pop_front();
-            match is_dead.then(|| self.cost_of_evicting(file)) {
-                None => {}
-                Some(Some(Cost::Deleted | Cost::Spare)) => self.evict(session, file),
-                Some(_) => self.workers[session].dead.push_back(file),
+            let Some(file) = self.workers[session].cached.0.pop_front() else { return };
+            match self.cost_of_evicting(file) {
+                _ if self.graph[file].readers > 0 => {}
+                None | Some(Cost::Favoured) => self.workers[session].cached.touch(file),
+                Some(Cost::Recomputable | Cost::Checkpoint) => {}
+                Some(_) => self.evict(session, file),
             }
         }
     }

@@ -270,7 +270,7 @@ impl Core {
             if self.graph[file].is_named {
                 self.remove_name(file);
             } else {
-                self.retire_if_dead(file);
+                self.on_unwanted(file);
             }
         }
     }

@@ -256,5 +256,6 @@ impl Core {
         if !was_available {
             self.on_available(file);
         }
+        self.on_unwanted(file);
     }
 }

@@ -174,7 +174,7 @@ impl Core {
         self.catalog.put(keys::removed(file), &());
         self.graph.update(file, |file| file.is_named = false);
         self.fail_reads(file, &ErrorKind::NotFound.because(format!("{path} has been removed")));
-        self.retire_if_dead(file);
+        self.on_unwanted(file);
         self.collector.review(file.stage);
     }
 }

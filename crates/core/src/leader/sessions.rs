@@ -9,7 +9,12 @@ use std::{
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Core, drain::Drain, eviction::Shortage, runs::Rank};
+use super::{
+    Core,
+    drain::Drain,
+    eviction::{Cached, Shortage},
+    runs::Rank,
+};
 use crate::{
     Action, AttemptId, ByteCount, Command, Fact, FileId, Hello, Moment, Report, SessionId, TaskId,
     WorkerInfo,
@@ -56,8 +61,8 @@ pub(super) struct Worker {
     pub(super) memory_used: ByteCount,
     pub(super) copies: FxHashSet<FileId>,
     pub(super) copy_bytes: ByteCount,
-    /// Copies of deleted files, oldest first. An entry may be out of date.
-    pub(super) dead: VecDeque<FileId>,
+    /// Those that were deleted or durable, with nobody waiting for them, when last looked at.
+    pub(super) cached: Cached,
     /// Its attempts, in the order sent.
     pub(super) attempts: Vec<AttemptId>,
     /// Its finished tasks that the gate is holding, and the size of their outputs.
@@ -158,7 +163,7 @@ impl Worker {
             memory_used: ByteCount::ZERO,
             copies: FxHashSet::default(),
             copy_bytes: ByteCount::ZERO,
-            dead: VecDeque::new(),
+            cached: Cached::default(),
             attempts: Vec::new(),
             held: BTreeSet::new(),
             held_bytes: ByteCount::ZERO,
