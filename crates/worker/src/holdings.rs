@@ -4,7 +4,7 @@
 //! a result is therefore either in a session's opening reports or in a later one, never between.
 
 use std::{
-    collections::{BTreeMap, HashMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap, HashSet, hash_map::Entry},
     sync::Arc,
 };
 
@@ -42,10 +42,8 @@ impl Holdings {
 
     /// Sends the inventory and all later reports to `session`, and gives the hello that goes first.
     pub(crate) fn open_session(&self, worker: WorkerInfo, session: &SessionOutbox) -> Hello {
-        let mut state = self.state.lock();
-        let State { cluster, copies, running, finished } = &mut *state;
-        // A success tells the leader that its outputs are here. Some may have been dropped since.
-        finished.retain(|_, result| outputs_of(result).all(|file| copies.contains_key(&file)));
+        let state = self.state.lock();
+        let State { cluster, copies, running, finished } = &*state;
         let mut files = copies.keys().copied().peekable();
         while files.peek().is_some() {
             let page = files.by_ref().take(INVENTORY_PAGE_FILES).collect();
@@ -91,9 +89,11 @@ impl Holdings {
         }
     }
 
+    /// Keeps the outputs of unsettled results, for the reason given at [`regrow_core::Command::Drop`].
     pub(crate) fn drop_copies(&self, files: &[FileRef]) {
         let mut state = self.state.lock();
-        for file in files {
+        let reported: HashSet<_> = state.finished.values().flat_map(outputs_of).collect();
+        for file in files.iter().filter(|file| !reported.contains(file)) {
             state.copies.remove(file);
         }
     }

@@ -92,6 +92,9 @@ pub enum Command {
     Settle(Vec<AttemptId>),
     /// Drop these copies. Those that are in use are freed when their last user is done. A worker
     /// drops no copy that it has reported unless it is told to (rule 6).
+    ///
+    /// It keeps an output of a result that is not settled. The leader settles a result before it
+    /// drops any of it, so this command crossed that result, and the leader will count the copy.
     Drop(Vec<FileRef>),
     /// Write these copies to durable storage as one object.
     Upload { object: ObjectId, files: Vec<FileRef> },

@@ -127,3 +127,16 @@ async fn a_client_keeps_only_its_own_file_of_a_killed_worker() {
     .await;
     assert!(fs::read(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap() == vec![0; 2 << 20]);
 }
+
+#[tokio::test]
+async fn a_drop_that_crosses_a_result_leaves_the_copy_that_the_result_reports() {
+    let mut rig = Rig::new().await;
+    let mut worker = rig.worker(64).await;
+    let first = zeros(1);
+    let source = worker.make(&first).await;
+    let attempt = regrow_core::AttemptKey { task: first.attempt.task, ..zeros(1).attempt };
+    worker.run(&TaskSpec { attempt, ..first }).await;
+    worker.send([Command::Drop(vec![source.file]), Command::Settle(vec![attempt.id])]);
+    worker.make(&zeros(1)).await;
+    assert!(rig.read(&source).await.is_some());
+}
