@@ -50,7 +50,7 @@ struct Attributes {
 
 /// Changes whenever a file is written to or replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-struct Version {
+pub(crate) struct Version {
     device: u64,
     inode: u64,
     size_bytes: i64,
@@ -58,7 +58,7 @@ struct Version {
 }
 
 impl Version {
-    fn of(stat: &Stat) -> Self {
+    pub(crate) fn of(stat: &Stat) -> Self {
         let changed = (stat.st_ctime, stat.st_ctime_nsec);
         Self { device: stat.st_dev, inode: stat.st_ino, size_bytes: stat.st_size, changed }
     }

@@ -131,10 +131,8 @@ impl Running<'_> {
             return Ok(None);
         }
         let ended: Ended = wire::receive(&self.launcher.socket).context("hear the launcher")?;
-        // After a failure it stays busy, so that it is never used again.
-        let exit = ended.map_err(Error::Host)?;
         self.launcher.busy = false;
-        Ok(Some(exit))
+        ended.map(Some).map_err(Error::Host)
     }
 
     /// Ends the task. Waiting then gives [`crate::Status::Killed`], unless it had ended already.

@@ -83,27 +83,35 @@ impl<'socket> Watch<'socket> {
 
     pub(crate) fn next(&mut self) -> Result<Event, Halt> {
         loop {
-            let now = now();
-            if now >= self.next_tick {
-                self.next_tick = now + TICK;
-                set_timer(TICK);
-                self.may_have_request = true;
-                self.check_limits()?;
-                return Ok(Event::Tick);
+            if let Some(event) = self.due()? {
+                return Ok(event);
             }
-            while self.may_have_request && wire::is_readable(self.socket, Duration::ZERO)? {
-                match wire::receive(self.socket)? {
-                    Request::Kill => return Err(Halt::Ended(Status::Killed)),
-                    Request::Pause => return Ok(Event::Pause),
-                    Request::Resume | Request::Run(_) => {}
-                }
-            }
-            self.may_have_request = false;
             if let Some((child, status)) = reap(libc::WNOHANG)? {
                 return Ok(Event::Child(child, status));
             }
             self.may_have_request = wait_for_signal() == libc::SIGIO;
         }
+    }
+
+    /// A tick or a request, if there is one now.
+    pub(crate) fn due(&mut self) -> Result<Option<Event>, Halt> {
+        let now = now();
+        if now >= self.next_tick {
+            self.next_tick = now + TICK;
+            set_timer(TICK);
+            self.may_have_request = true;
+            self.check_limits()?;
+            return Ok(Some(Event::Tick));
+        }
+        while self.may_have_request && wire::is_readable(self.socket, Duration::ZERO)? {
+            match wire::receive(self.socket)? {
+                Request::Kill => return Err(Halt::Ended(Status::Killed)),
+                Request::Pause => return Ok(Some(Event::Pause)),
+                Request::Resume | Request::Run(_) => {}
+            }
+        }
+        self.may_have_request = false;
+        Ok(None)
     }
 
     /// The worker bounds this wait: it resumes or kills the task, or dies.

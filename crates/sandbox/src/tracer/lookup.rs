@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     ffi::{OsStr, OsString},
-    fs,
+    fs, io,
     os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
 };
@@ -20,6 +20,7 @@ use super::{
 use crate::{
     RuntimeUse,
     launcher::{MOUNT_POINT, Root, outside},
+    runtime::Version,
 };
 
 /// The kernel's own bound.
@@ -181,12 +182,21 @@ impl<'root> Lookup<'root> {
         }
     }
 
-    pub(super) fn into_runtime_use(self) -> RuntimeUse {
+    /// Fails if an opened file has changed meanwhile, as then we cannot tell what the task read.
+    pub(super) fn into_runtime_use(self) -> io::Result<RuntimeUse> {
         let mut used = RuntimeUse::new(self.root.base());
         for (path, (found, opened)) in self.seen {
+            let version_now = || rustix::fs::lstat(outside(&path)).map(|stat| Version::of(&stat));
+            let is_read = opened && found.kind() == FileType::RegularFile;
+            if is_read && version_now() != Ok(Version::of(&found.stat)) {
+                return Err(io::Error::other(format!(
+                    "{} changed during the task",
+                    path.display()
+                )));
+            }
             used.add(path, &found.stat, found.target, opened);
         }
-        used
+        Ok(used)
     }
 }
 

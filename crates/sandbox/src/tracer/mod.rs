@@ -47,6 +47,7 @@ use crate::{
 };
 
 /// What to do with a trapped call.
+#[derive(Clone, Copy)]
 enum Reply {
     /// Let the kernel run it. It will not wait.
     Proceed,
@@ -149,7 +150,7 @@ pub(crate) fn run(
         has_sent_kill: false,
     };
     let halt = tracer.trace();
-    *runtime = tracer.lookup.into_runtime_use();
+    *runtime = tracer.lookup.into_runtime_use()?;
     Err(halt)
 }
 
@@ -187,25 +188,26 @@ impl Tracer<'_, '_> {
     /// Serves the call at which `thread` is stopped, if any, and lets it run to its next stop.
     fn step(&mut self, thread: Tracee) -> Traced<()> {
         if let Some(call) = self.thread().call {
-            match self.serve(&call) {
-                Ok(Reply::Proceed | Reply::Done) => {}
-                Ok(Reply::Return(value)) => call.finish(value)?,
-                Err(Break::Fail(errno)) => call.finish(-i64::from(errno.raw_os_error()))?,
-                Ok(Reply::Wait(wait)) if self.is_signalled(thread) => {
-                    self.interrupt(&call, wait)?
-                }
-                Ok(Reply::Wait(wait)) => {
+            let reply = match self.serve(&call) {
+                Err(Break::Fail(errno)) => Reply::Return(-i64::from(errno.raw_os_error())),
+                other => other?,
+            };
+            match reply {
+                Reply::Proceed | Reply::Done => {}
+                Reply::Return(value) => call.finish(value)?,
+                Reply::Wait(wait) if self.is_signalled(thread) => self.interrupt(&call, wait)?,
+                Reply::Wait(wait) => {
                     self.thread().wait = Some(wait);
                     return Ok(());
                 }
-                Err(other) => return Err(other),
             }
             if let Some(state) = self.schedule.threads.get_mut(&thread) {
                 state.forget_call();
             }
             self.schedule.count_call();
-            // Even if its turn is over, since a call that proceeds has yet to take effect.
-            if !self.schedule.can_run(thread) || self.schedule.current != thread {
+            // What was decided must take effect before another thread can make it untrue.
+            let is_under_way = matches!(reply, Reply::Proceed | Reply::Wait(_));
+            if !is_under_way && !self.schedule.keeps_turn() {
                 return Ok(());
             }
         }
@@ -218,7 +220,7 @@ impl Tracer<'_, '_> {
     fn note(&mut self, stop: Stop) -> Traced<()> {
         let thread = self.schedule.current;
         match stop {
-            Stop::Call => self.thread().call = Some(Call::at(thread)?),
+            Stop::Call => self.schedule.stop_at(Call::at(thread)?),
             Stop::Exec => self.after_exec()?,
             Stop::Signal(libc::SIGSEGV) if self.emulate_instruction(thread)? => {}
             Stop::Signal(signal) => self.thread().signal = signals::to_deliver(thread, signal)?,
@@ -264,7 +266,16 @@ impl Tracer<'_, '_> {
 
     /// Waits for one event, and returns it if it is a stop.
     fn next_stop(&mut self, running: Option<Tracee>) -> Traced<Option<(Tracee, Stop)>> {
-        match self.watch.next()? {
+        let event = self.watch.next()?;
+        self.note_event(event, running)
+    }
+
+    fn note_event(
+        &mut self,
+        event: Event,
+        running: Option<Tracee>,
+    ) -> Traced<Option<(Tracee, Stop)>> {
+        match event {
             Event::Child(id, status) => match Stop::from_wait_status(status) {
                 Some(stop) => return Ok(Some((Tracee(id), stop))),
                 None => self.note_death(Tracee(id), status)?,

@@ -10,7 +10,7 @@ use super::{
     tracee::{Call, Resume, Stop, Tracee},
 };
 use crate::{
-    Limit, Status,
+    Cause, Limit, Status,
     launcher::watch::{ProcessStatus, status_of},
 };
 
@@ -27,6 +27,10 @@ impl Tracer<'_, '_> {
         }
         if self.schedule.threads.len() >= self.spec.limits.processes as usize {
             return Err(Limit::Processes.into());
+        }
+        if self.pins.changes(Cause::Schedule) {
+            // Makes every write a point at which turns can change.
+            self.trap_streams(call)?;
         }
         if self.resume(call.thread, Resume::ToEndOfCall, 0)? != Stop::Spawned {
             match -(call.thread.registers()?.rax as i64) {

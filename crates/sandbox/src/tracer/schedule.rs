@@ -1,6 +1,6 @@
 //! The task's threads, what each waits for, and whose turn it is.
 
-use std::{collections::BTreeMap, ops::Bound, os::fd::OwnedFd, time::Duration};
+use std::{collections::BTreeMap, os::fd::OwnedFd, time::Duration};
 
 use super::{
     Reply, Traced, Tracer,
@@ -13,6 +13,8 @@ use crate::{Cause, Limit, Pins};
 /// one that it is polling for.
 const USUAL_TURN: u32 = 500;
 const CONTRARY_TURN: u32 = 3;
+/// One contrary turn in this many goes round all threads, so that none starves.
+const FAIR_TURN_PERIOD: usize = 32;
 /// Lets a thread that yields in a loop outlast another's sleep.
 const TIME_OF_A_YIELD: Duration = Duration::from_micros(50);
 
@@ -78,8 +80,17 @@ pub(super) struct Schedule {
     pub(super) current: Tracee,
     current_process: Tracee,
     calls_left: u32,
-    /// For trials: the newest thread goes first, and turns are short.
-    is_contrary: bool,
+    /// Set only in trials.
+    contrary: Option<Contrary>,
+}
+
+/// The schedule of a trial. Usually a parent runs until it waits, and its children follow, oldest
+/// first. Here turns are short, the newest child goes first, and a parent writes after it.
+#[derive(Default)]
+struct Contrary {
+    turns: usize,
+    /// The thread that last had a child, unless it has written since.
+    parent: Option<Tracee>,
 }
 
 impl Schedule {
@@ -89,7 +100,7 @@ impl Schedule {
             current: first,
             current_process: first,
             calls_left: 0,
-            is_contrary: pins.changes(Cause::Schedule),
+            contrary: pins.changes(Cause::Schedule).then(Contrary::default),
         }
     }
 
@@ -103,10 +114,21 @@ impl Schedule {
     }
 
     pub(super) fn add(&mut self, id: Tracee, thread: Thread) {
-        let process = thread.process;
         self.threads.insert(id, thread);
-        if self.is_contrary {
-            (self.current, self.current_process, self.calls_left) = (id, process, USUAL_TURN);
+        if let Some(contrary) = &mut self.contrary {
+            (contrary.parent, self.calls_left) = (Some(self.current), USUAL_TURN);
+        }
+    }
+
+    /// Notes the call at which the current thread has stopped.
+    pub(super) fn stop_at(&mut self, call: Call) {
+        self.current_mut().call = Some(call);
+        let is_write = matches!(call.number, libc::SYS_write | libc::SYS_writev);
+        if let Some(contrary) = self.contrary.as_mut().filter(|_| is_write)
+            && contrary.parent.take_if(|parent| *parent == call.thread).is_some()
+            && let Some(&newest) = self.able_to_run().last()
+        {
+            self.give_turn(newest, USUAL_TURN);
         }
     }
 
@@ -125,30 +147,42 @@ impl Schedule {
         self.calls_left += 1;
     }
 
-    pub(super) fn can_run(&self, id: Tracee) -> bool {
-        self.threads.get(&id).is_some_and(|thread| thread.wait.is_none())
+    pub(super) fn keeps_turn(&self) -> bool {
+        self.calls_left > 0 && self.threads.get(&self.current).is_some_and(|it| it.wait.is_none())
     }
 
-    /// Gives the turn to the next thread in the ring that can run.
+    fn able_to_run(&self) -> Vec<Tracee> {
+        self.threads.iter().filter(|(_, thread)| thread.wait.is_none()).map(|(id, _)| *id).collect()
+    }
+
     fn pass_turn(&mut self) -> Option<Tracee> {
-        let (threads, current) = (&self.threads, self.current);
-        let can_run = |(_, thread): &(&Tracee, &Thread)| thread.wait.is_none();
-        let (&id, thread) = if self.is_contrary {
-            threads.range(current..).chain(threads.range(..current)).rfind(can_run)?
-        } else {
-            let later = threads.range((Bound::Excluded(current), Bound::Unbounded));
-            later.chain(threads.range(..=current)).find(can_run)?
+        let able = self.able_to_run();
+        let (&oldest, &newest) = able.first().zip(able.last())?;
+        let Some(contrary) = &mut self.contrary else {
+            let next = able.into_iter().find(|&id| id > self.current).unwrap_or(oldest);
+            return Some(self.give_turn(next, USUAL_TURN));
         };
-        (self.current, self.current_process) = (id, thread.process);
-        self.calls_left = if self.is_contrary { CONTRARY_TURN } else { USUAL_TURN };
-        Some(id)
+        contrary.turns += 1;
+        let next = if contrary.turns % FAIR_TURN_PERIOD == 0 {
+            able[contrary.turns / FAIR_TURN_PERIOD % able.len()]
+        } else {
+            // Whoever starts the children has to get ahead of them, or the oldest would be done first.
+            contrary.parent.filter(|parent| able.contains(parent)).unwrap_or(newest)
+        };
+        Some(self.give_turn(next, CONTRARY_TURN))
+    }
+
+    fn give_turn(&mut self, id: Tracee, calls: u32) -> Tracee {
+        (self.current, self.current_process) = (id, self.threads[&id].process);
+        self.calls_left = calls;
+        id
     }
 }
 
 impl Tracer<'_, '_> {
     /// The thread to run now. When all wait, the clock jumps to the first deadline.
     pub(super) fn next_turn(&mut self) -> Traced<Tracee> {
-        if self.schedule.calls_left > 0 && self.schedule.can_run(self.schedule.current) {
+        if self.schedule.keeps_turn() {
             return Ok(self.schedule.current);
         }
         loop {
@@ -165,6 +199,10 @@ impl Tracer<'_, '_> {
             let deadlines = self.schedule.threads.values().filter_map(|thread| thread.deadline);
             let next = deadlines.chain(self.clock.next_alarm()).min().ok_or(Limit::Deadlock)?;
             self.clock.advance(next - now);
+            // A periodic alarm can keep this going without any thread ever running.
+            if let Some(event) = self.watch.due()? {
+                self.note_event(event, None)?;
+            }
         }
     }
 
