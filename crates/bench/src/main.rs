@@ -11,6 +11,7 @@ mod outcome;
 mod pipelines;
 mod ratios;
 mod report;
+mod sandbox;
 mod workload;
 
 use std::process::ExitCode;
@@ -22,6 +23,8 @@ use clap::Parser;
 enum Command {
     /// The main job: many pipelines with no store, on regrow, and on regrow losing a rack
     Pipelines(pipelines::Arguments),
+    /// What the sandbox costs, against the same programs run natively
+    Sandbox(sandbox::Arguments),
     /// Run a 40-stage pipeline, kill a rack in the middle, and check the result
     Demo,
     #[command(name = no_store::SUBCOMMAND, hide = true)]
@@ -31,6 +34,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Pipelines(arguments) => machine::until_interrupted(pipelines::run(arguments)),
+        Command::Sandbox(arguments) => sandbox::run(&arguments),
         Command::Demo => machine::until_interrupted(demo::run()),
         Command::NoStoreChild => no_store::serve(),
     };

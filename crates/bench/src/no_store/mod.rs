@@ -120,7 +120,7 @@ pub(crate) fn serve() -> Result<()> {
     Ok(())
 }
 
-fn mount_huge_tmpfs(folder: &Path) -> Result<()> {
+pub(crate) fn mount_huge_tmpfs(folder: &Path) -> Result<()> {
     let (user, group) = (process::getuid().as_raw(), process::getgid().as_raw());
     // SAFETY: the flags do not unshare the table of descriptors.
     unsafe { unshare_unsafe(UnshareFlags::NEWUSER | UnshareFlags::NEWNS) }?;

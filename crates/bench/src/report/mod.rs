@@ -14,7 +14,7 @@ pub(crate) fn announce(run: &str) {
 }
 
 /// Prints a table whose first column is names, and whose others are aligned as `figures` says.
-fn print_table(header: &[&str], rows: Vec<Vec<String>>, figures: CellAlignment) {
+pub(crate) fn print_table(header: &[&str], rows: Vec<Vec<String>>, figures: CellAlignment) {
     let mut table = Table::new();
     table.load_preset(presets::ASCII_MARKDOWN).set_header(header).add_rows(rows);
     table.column_iter_mut().skip(1).for_each(|column| column.set_cell_alignment(figures));
