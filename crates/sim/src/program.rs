@@ -71,7 +71,12 @@ impl Work {
         vec![self.time.as_micros().to_string(), self.bytes.0.to_string(), self.spread.to_string()]
     }
 
-    fn parse(arguments: &[String]) -> Option<Self> {
+    /// The most that a task writes.
+    pub(crate) fn bytes_max(self) -> ByteCount {
+        self.bytes.scaled(1.0 + self.spread)
+    }
+
+    pub(crate) fn parse(arguments: &[String]) -> Option<Self> {
         let [time, bytes, spread] = arguments else { return None };
         Some(Self {
             time: Duration::from_micros(time.parse().ok()?),

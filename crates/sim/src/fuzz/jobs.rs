@@ -10,7 +10,7 @@ use regrow_core::{
 use crate::{Behaviour, Config, Work, script::path, stage};
 
 /// Few, so that paths are used again and fought over.
-const FOLDERS: u32 = 24;
+const FOLDERS: u32 = 60;
 const TASKS_MAX: u32 = 5;
 
 /// Files that a new stage could read: `rows` tasks' outputs, or that many stored files.
@@ -67,7 +67,7 @@ impl JobDrawer<'_> {
         let main = match earlier.last() {
             Some(last) if self.random.random_bool(0.8) => Some(last),
             Some(_) => earlier.choose(self.random),
-            None => self.outside.choose(self.random),
+            None => self.outside.choose(self.random).filter(|_| self.random.random_bool(0.8)),
         };
         let tasks = match main {
             Some(main) if main.columns > 1 && self.random.random_bool(0.8) => main.columns,
@@ -76,7 +76,7 @@ impl JobDrawer<'_> {
         };
         let side = match self.random.random_range(0..10) {
             0 | 1 => earlier.choose(self.random),
-            2 => self.outside.choose(self.random),
+            2 if self.random.random() => self.outside.choose(self.random),
             _ => None,
         };
         let inputs = main.into_iter().chain(side).map(|from| self.input(from, tasks)).collect();
@@ -104,11 +104,12 @@ impl JobDrawer<'_> {
     }
 
     fn work(&mut self) -> Work {
-        let budgets = match self.random.random_range(0..40) {
+        let budgets = match self.random.random_range(0..60) {
             0 => 1.5,
-            1..=6 => 0.5,
-            7 => 0.0,
-            _ => self.random.random_range(0.01..0.3),
+            1..=4 => 0.5,
+            5 => 0.0,
+            6..=30 => self.random.random_range(0.01..0.05),
+            _ => self.random.random_range(0.05..0.3),
         };
         let share = if self.random.random_bool(0.05) { 0.0 } else { self.random.random() };
         Work {
@@ -119,12 +120,12 @@ impl JobDrawer<'_> {
     }
 
     fn behaviour(&mut self) -> Behaviour {
-        match self.random.random_range(0..100) {
+        match self.random.random_range(0..200) {
             0 => Behaviour::Crashing,
             1 => Behaviour::Random,
-            2..=4 => Behaviour::NoLineage,
-            5..=6 => Behaviour::Unpinned,
-            7..=16 if self.allows_treachery => Behaviour::Treacherous,
+            2..=5 => Behaviour::NoLineage,
+            6..=8 => Behaviour::Unpinned,
+            9..=30 if self.allows_treachery => Behaviour::Treacherous,
             _ => Behaviour::Sound,
         }
     }

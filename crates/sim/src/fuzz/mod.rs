@@ -17,8 +17,8 @@ use regrow_core::{
 use self::clients::Clients;
 use crate::{Behaviour, Config, Health, History, PolicyMaker, WorkerId, World, agenda::Agenda};
 
-/// Few enough that no task is taken for the killer of its workers.
-const FAULTS_MAX: u32 = 12;
+/// After this many, the core may take a task for the killer of its workers.
+const FAULTS_TO_BLAME_A_TASK: u32 = 20;
 
 struct Run {
     world: World,
@@ -27,6 +27,7 @@ struct Run {
     clients: Clients,
     task_bytes_max: ByteCount,
     allows_treachery: bool,
+    faults: u32,
 }
 
 enum Step {
@@ -42,13 +43,13 @@ enum Step {
 pub fn run(seed: u64, is_traced: bool) -> History {
     let mut random = SmallRng::seed_from_u64(!seed);
     let config = Config { is_traced, ..draw_config(seed, &mut random) };
-    // At the tightest, the widest stage's two broadcast inputs only just fit in a worker.
-    let task_bytes_max = config.memory.scaled(1.0 / pick(&mut random, &[12.0, 12.0, 30.0, 200.0]));
+    let task_bytes_max = config.memory.scaled(1.0 / pick(&mut random, &[2.0, 4.0, 6.0, 12.0, 100.0]));
     let allows_treachery = random.random_bool(0.15);
     let world = World::new(config);
     world.trace(|| format!("{:?}", world.config));
     let (steps, clients) = Default::default();
-    let mut run = Run { world, random, steps, clients, task_bytes_max, allows_treachery };
+    let faults = pick(&mut random, &[0, 3, 10, 19, 60]);
+    let mut run = Run { world, random, steps, clients, task_bytes_max, allows_treachery, faults };
     run.wreak_havoc();
     run.check_jobs();
     run.check_files();
@@ -71,9 +72,9 @@ fn draw_config(seed: u64, random: &mut SmallRng) -> Config {
     Config {
         seed,
         settings: Settings {
-            budget: Duration::from_millis(pick(random, &[500, 1000, 3000])),
+            budget: Duration::from_millis(pick(random, &[500, 1000, 3000, 10_000])),
             budget_slots: pick(random, &[1, 2, 64]),
-            durable_rate: ByteRate(pick(random, &[1, 4, 50]) << 20),
+            durable_rate: ByteRate(pick(random, &[1, 5, 20, 250]) * 200_000),
             worker_timeout: Duration::from_secs(pick(random, &[1, 5])),
         },
         durable_read_rate: ByteRate(pick(random, &[2, 50]) << 20),
@@ -97,9 +98,9 @@ impl Run {
 
     /// Returns when every fault has been undone and every client has had its last answer.
     fn wreak_havoc(&mut self) {
-        let span = Duration::from_secs(pick(&mut self.random, &[5, 20, 60]));
-        (0..self.random.random_range(20..200)).for_each(|_| self.within(span, Step::Act));
-        (0..self.random.random_range(0..=FAULTS_MAX)).for_each(|_| self.within(span, Step::Fault));
+        let span = Duration::from_secs(pick(&mut self.random, &[2, 10, 30, 90]));
+        (0..self.random.random_range(20..400)).for_each(|_| self.within(span, Step::Act));
+        (0..self.faults).for_each(|_| self.within(span, Step::Fault));
         while self.steps.next_time().is_some() || !self.clients.pending.is_empty() {
             let limit = self.steps.next_time().unwrap_or(Duration::MAX);
             if let Some((id, answer)) = self.world.next_answer(limit) {
@@ -129,7 +130,7 @@ impl Run {
     }
 
     fn cause_fault(&mut self) {
-        let outage = Duration::from_millis(pick(&mut self.random, &[100, 2000, 15_000]));
+        let outage = Duration::from_millis(pick(&mut self.random, &[20, 200, 2000, 15_000]));
         let one = WorkerId(self.random.random_range(0..self.world.config.workers));
         let victims = match self.random.random_range(0..6) {
             0 => self.world.worker_ids().collect(),
@@ -172,6 +173,8 @@ impl Run {
                     (ErrorKind::Refused, _) => has(Behaviour::Random),
                     (_, why) if why.contains("it crashed") => has(Behaviour::Crashing),
                     (_, why) if why.contains("gave other bytes") => self.allows_treachery,
+                    (_, why) if why.contains("too big") => self.world.has_oversized_task(job),
+                    (_, why) if why.contains("kills them") => self.faults >= FAULTS_TO_BLAME_A_TASK,
                     (_, why) => why.contains("which ended unfinished"),
                 },
                 _ => self.clients.cancelled.contains(&job),

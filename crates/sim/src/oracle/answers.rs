@@ -11,7 +11,7 @@ use super::{
     Oracle,
     lineage::{Rows, Stage},
 };
-use crate::Behaviour;
+use crate::{Behaviour, Work};
 
 impl Oracle {
     /// Gives the file that the answer says does not exist, if it should.
@@ -134,6 +134,7 @@ impl Oracle {
         let usual =
             if spec.naming == Naming::Unnamed { Keep::UntilConsumed } else { Keep::Forever };
         let mut stage = Stage::new(tasks, spec.outputs);
+        stage.task_bytes_max = Work::parse(&spec.arguments).expect("it is simulated").bytes_max();
         stage.behaviour = Some(Behaviour::of(recipe));
         stage.inputs = spec.inputs.iter().map(|one| (rows(&one.source), one.mapping)).collect();
         (stage.naming, stage.keep) = (spec.naming.clone(), spec.keep.unwrap_or(usual));

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use regrow_core::{Content, FileId, Keep, Mapping, Naming, StageId, TaskId};
+use regrow_core::{ByteCount, Content, FileId, Keep, Mapping, Naming, StageId, TaskId};
 use rustc_hash::FxHashMap;
 
 use crate::Behaviour;
@@ -20,6 +20,8 @@ pub(super) struct Stage {
     /// An upload has none.
     pub(super) behaviour: Option<Behaviour>,
     pub(super) outputs: u32,
+    /// The most that one of its tasks writes.
+    pub(super) task_bytes_max: ByteCount,
     pub(super) inputs: Vec<(Rows, Mapping)>,
     pub(super) naming: Naming,
     pub(super) keep: Keep,
@@ -45,6 +47,7 @@ impl Stage {
         Self {
             behaviour: None,
             outputs,
+            task_bytes_max: ByteCount::ZERO,
             inputs: Vec::new(),
             naming: Naming::Unnamed,
             keep: Keep::Forever,

@@ -227,6 +227,21 @@ impl World {
         lineage.needed(files, |file| held.contains(&file) || lineage.is_durable(file))
     }
 
+    /// Whether the files of some unsaved task of a job may really be more than a worker can hold.
+    pub(crate) fn has_oversized_task(&self, job: JobId) -> bool {
+        let lineage = &self.oracle.lineage;
+        let pages = |size: ByteCount| size + ByteCount::kib(4);
+        self.oracle.jobs[&job].iter().any(|&(_, id)| {
+            let stage = &lineage.stages[&id];
+            let outputs = stage.task_bytes_max + ByteCount::kib(4 * u64::from(stage.outputs));
+            (0..).zip(&stage.saved).filter(|(_, saved)| saved.is_none()).any(|(index, _)| {
+                let inputs = BTreeSet::from_iter(lineage.inputs(TaskId { stage: id, index }));
+                let inputs = inputs.into_iter().filter_map(|file| lineage.content(file));
+                outputs + inputs.map(|content| pages(content.size)).sum() > self.config.memory
+            })
+        })
+    }
+
     /// Stops checking a job whose files have all been removed, so that a long run stays small.
     pub fn forget_job(&mut self, job: JobId) {
         let Oracle { jobs, lineage, names, .. } = &mut self.oracle;
