@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::{
     Core,
     copies::footprint,
@@ -55,8 +57,11 @@ impl Demand {
 impl Core {
     fn demand(&self, task: TaskId) -> Demand {
         let stage = &self.graph[task.stage];
-        let size = |input: FileId| footprint(self.graph[input].content.size);
-        let inputs = stage.plan.inputs_of(task.index).map(size).sum();
+        // A worker holds a file once, however many of the task's inputs name it.
+        let mut files: SmallVec<[FileId; 32]> = stage.plan.inputs_of(task.index).collect();
+        files.sort_unstable();
+        files.dedup();
+        let inputs = files.into_iter().map(|file| footprint(self.graph[file].content.size)).sum();
         let setbacks = self.runs.by_task[&task].setbacks.as_ref();
         let outgrown = setbacks.map(|setbacks| setbacks.output_bytes).unwrap_or_default();
         let (known, outputs_guess) = match stage.task(task.index) {

@@ -1,0 +1,8 @@
+//! Short stories of one thing going wrong. The oracle checks every promise all through each, so a
+//! story asserts only what is particular to it.
+//!
+//! Unless a story says otherwise there are four workers in two racks, the budget is ten seconds, and
+//! a task takes a second and writes a mebibyte.
+
+mod memory;
+mod rig;
