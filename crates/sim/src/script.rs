@@ -118,6 +118,7 @@ impl World {
     /// every record has had the time to expire.
     pub fn assert_all_is_collected(&mut self) {
         for _ in 0..4 {
+            self.pass_until(PATIENCE, |world| !world.is_uploading());
             self.pass(Duration::from_secs(2));
             self.skip_leader_clock(Duration::from_secs(25 * 3600));
         }

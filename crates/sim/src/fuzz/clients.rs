@@ -72,7 +72,8 @@ impl Run {
         let mut outside = Vec::new();
         for (&job, spec) in self.clients.jobs.iter().rev().take(2) {
             let stages = readable_stages(Some(job), &spec.stages);
-            outside.extend(stages.choose(&mut self.random).into_iter().chain(stages.last()).cloned());
+            outside
+                .extend(stages.choose(&mut self.random).into_iter().chain(stages.last()).cloned());
         }
         for count in [1, 1, 2, 4] {
             let files: Vec<_> =

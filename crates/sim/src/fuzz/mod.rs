@@ -43,7 +43,8 @@ enum Step {
 pub fn run(seed: u64, is_traced: bool) -> History {
     let mut random = SmallRng::seed_from_u64(!seed);
     let config = Config { is_traced, ..draw_config(seed, &mut random) };
-    let task_bytes_max = config.memory.scaled(1.0 / pick(&mut random, &[2.0, 4.0, 6.0, 12.0, 100.0]));
+    let task_bytes_max =
+        config.memory.scaled(1.0 / pick(&mut random, &[2.0, 4.0, 6.0, 12.0, 100.0]));
     let allows_treachery = random.random_bool(0.15);
     let world = World::new(config);
     world.trace(|| format!("{:?}", world.config));
