@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use regrow_core::Error;
 use regrow_proto::Token;
 use rustix::process::Signal;
 
@@ -76,7 +77,7 @@ impl Cluster {
     }
 
     /// Starts whichever nodes are not running, and returns once the cluster serves and every node
-    /// that is not paused has joined. If that fails and nothing was running, nothing is left.
+    /// that is not paused has joined. If a node cannot start and none was running, none is left.
     pub fn heal(&self) -> Result<()> {
         let _lock = self.folder.lock(LOCK_PATIENCE)?;
         self.bring_up()
@@ -197,20 +198,25 @@ impl Cluster {
 
     fn bring_up(&self) -> Result<()> {
         let was_down = self.running(self.nodes()).is_empty();
-        let attempt = || {
-            // Workers come last, so that hundreds of them do not slow the first election.
-            self.start_missing(&[self.role(Role::Coordinator), self.role(Role::Durable)].concat())?;
-            serving::await_coordinators(self)?;
-            self.start_missing(&self.role(Role::Worker))?;
-            serving::await_all(self)?;
-            let config = node_config::of_clients(&self.folder, &self.plan);
-            folder::write_toml(&self.folder.client_config(), &config)
-        };
-        let outcome = attempt();
-        if outcome.is_err() && was_down {
+        let has_served = !self.folder.creating().exists();
+        let Err(error) = self.start_and_wait() else { return Ok(()) };
+        // Coordinators that wait under rule 9 must stay up for an operator to override it.
+        let is_waiting = has_served && error.downcast_ref().is_some_and(Error::is_retryable);
+        let dir = self.dir().display();
+        if was_down && !is_waiting {
             self.stop_all()?;
+            return Err(error.context(format!("the cluster in {dir} did not start")));
         }
-        outcome
+        Err(error.context(format!("the cluster in {dir} is left partly running")))
+    }
+
+    fn start_and_wait(&self) -> Result<()> {
+        self.start_missing(&[self.role(Role::Coordinator), self.role(Role::Durable)].concat())?;
+        serving::create_if_new(self)?;
+        self.start_missing(&self.role(Role::Worker))?;
+        serving::await_all(self)?;
+        let config = node_config::of_clients(&self.folder, &self.plan);
+        folder::write_toml(&self.folder.client_config(), &config)
     }
 
     /// Undoes a creation that failed, so that the next `up` may choose other options. No client

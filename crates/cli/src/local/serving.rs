@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, bail};
-use regrow_core::{Request, Response};
+use regrow_core::{ErrorKind, Request, Response};
 use regrow_proto::{
     Token,
     admin::{AdminRequest, CoordinatorStatus},
@@ -26,28 +26,29 @@ struct Obstacle(Node, String);
 
 type Check<T = ()> = Result<T, Obstacle>;
 
-/// Waits until the coordinators have a leader, creating the cluster first if it never was.
-pub(super) fn await_coordinators(cluster: &Cluster) -> Result<()> {
+/// Creates the cluster, unless that has ever been done.
+pub(super) fn create_if_new(cluster: &Cluster) -> Result<()> {
+    if !cluster.folder.creating().exists() {
+        return Ok(());
+    }
     let token = cluster.token()?;
     let coordinators = cluster.role(Role::Coordinator);
-    if cluster.folder.creating().exists() {
-        let create = AdminRequest::Create {
-            coordinators: cluster.coordinators(),
-            settings: cluster.options().settings(),
-        };
-        wait(cluster, &coordinators, || async {
-            for node in &coordinators {
-                admin(node, &token, AdminRequest::Describe).await?;
-            }
-            admin(&coordinators[0], &token, create.clone()).await.map(drop)
-        })?;
-        fs::remove_file(cluster.folder.creating())?;
-        fs::File::open(cluster.dir())?.sync_all()?;
-    }
-    wait(cluster, &coordinators, || async { caught_up_leader(cluster, &token).await.map(drop) })
+    let create = AdminRequest::Create {
+        coordinators: cluster.coordinators(),
+        settings: cluster.options().settings(),
+    };
+    wait(cluster, &coordinators, || async {
+        for node in &coordinators {
+            admin(node, &token, AdminRequest::Describe).await?;
+        }
+        admin(&coordinators[0], &token, create.clone()).await.map(drop)
+    })?;
+    fs::remove_file(cluster.folder.creating())?;
+    Ok(fs::File::open(cluster.dir())?.sync_all()?)
 }
 
-/// Waits until the durable service listens and the leader has heard from every worker.
+/// Waits until the durable service listens, the coordinators have caught up, and their leader has
+/// heard from every worker.
 pub(super) fn await_all(cluster: &Cluster) -> Result<()> {
     let token = cluster.token()?;
     wait(cluster, cluster.nodes(), || async {
@@ -124,7 +125,8 @@ async fn ask<T>(node: &Node, call: impl Future<Output = Result<T>>) -> Check<T> 
     answer.map_err(|error| Obstacle(node.clone(), format!("does not answer: {error}")))
 }
 
-/// Repeats `check` until it passes, one of `watched` exits, or time runs out.
+/// Repeats `check` until it passes, one of `watched` exits, or time runs out. Only the last gives
+/// a retryable error.
 fn wait<F: Future<Output = Check>>(
     cluster: &Cluster,
     watched: &[Node],
@@ -145,7 +147,8 @@ fn wait<F: Future<Output = Check>>(
             }
             let Err(Obstacle(node, why)) = outcome else { return Ok(()) };
             if Instant::now() > deadline {
-                bail!("the cluster does not serve after {patience:.0?}: {}", blame(&node, &why));
+                let why = format!("it does not serve after {patience:.0?}: {}", blame(&node, &why));
+                bail!(ErrorKind::TryAgain.because(why));
             }
             // A check costs more the more nodes there are.
             tokio::time::sleep(Duration::from_millis(10 + u64::from(nodes) / 4)).await;

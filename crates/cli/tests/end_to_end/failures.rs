@@ -214,6 +214,8 @@ fn a_drained_worker_can_be_turned_off_with_nothing_to_regrow() {
 
     SHORT.assert_result(&site, "/b");
     assert_eq!(total(&site, "tasks_rebuilt"), 0);
+    site.up_again();
+    site.assert_unharmed();
 }
 
 #[test]

@@ -118,7 +118,7 @@ fn a_creation_that_fails_leaves_the_folder_free_for_another_try() {
     let user = User::new();
     let dir = user.path("cluster");
     let error = Cluster::up(Path::new("/bin/false"), &dir, &Options::default()).unwrap_err();
-    assert!(error.to_string().contains("coordinator-0 exited"), "{error:#}");
+    assert!(format!("{error:#}").contains("coordinator-0 exited"), "{error:#}");
     assert_eq!(user.up("--workers 1").workers().len(), 1);
 }
 
