@@ -59,3 +59,9 @@ With the limit on early votes removed, `a_coordinator_that_has_only_heard_of_an_
 loses the entry. With the confirmation of reads removed, both tests of a deposed leader fail. With
 the vote for nobody removed, **no test fails**: other messages usually bring the term first, and the
 window is too narrow to hit with real processes. That part rests on the argument above.
+
+The first proxy for cutting a coordinator off found out who was calling by searching `/proc/net/tcp`.
+On two cores, with 15,000 sockets on the machine, 5 of 12 runs failed. In two the entry crossed the
+cut, and in the others a link that was not cut stalled. We put both down to that search, which is
+slow and not atomic. Each test process now calls from a loopback address of its own, and with the
+same tests, limits and load, 12 of 12 runs passed.

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::SocketAddrV4,
     path::PathBuf,
     process::{Child, Command, Stdio},
     time::Duration,
@@ -31,7 +32,8 @@ pub(crate) const WATCH_TIME: Duration = Duration::from_secs(6);
 #[ignore = "the body of the processes that other tests start"]
 fn coordinator_process() {
     let Ok(setup) = std::env::var(SETUP_VARIABLE) else { return };
-    let (config, log_retention) = serde_json::from_str(&setup).unwrap();
+    let (config, log_retention): (Config, _) = serde_json::from_str(&setup).unwrap();
+    network::call_from(*config.listen.parse::<SocketAddrV4>().unwrap().ip());
     let filter = std::env::var("RUST_LOG").unwrap_or_else(|_| "regrow=info,error".to_owned());
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
     // The pipe closes when the test's process ends, however it ends.
@@ -138,7 +140,7 @@ impl Cluster {
 
     /// Returns once the cut is in force.
     pub(crate) async fn cut_off(&self, index: usize) {
-        self.cut.send_replace(Cut::Off { index, pid: self.pid(index) });
+        self.cut.send_replace(Cut::Off(index));
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 

@@ -1,7 +1,13 @@
 //! A proxy in front of each coordinator, through which the others reach it, and which can cut it off.
 
-use std::{fs, io};
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, SocketAddrV4},
+    os::fd::BorrowedFd,
+    sync::OnceLock,
+};
 
+use libc::{c_int, sockaddr, socklen_t};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
@@ -11,10 +17,8 @@ use tokio::{
 #[derive(Clone, Copy)]
 pub(crate) enum Cut {
     Nobody,
-    Off {
-        index: usize,
-        pid: u32,
-    },
+    /// The coordinator with this index is cut off from the others.
+    Off(usize),
     /// Every connection is closed, and what it held is lost.
     Connections,
 }
@@ -38,7 +42,9 @@ async fn relay(
     target: String,
     mut cut: watch::Receiver<Cut>,
 ) -> io::Result<()> {
-    let port = caller.peer_addr()?.port();
+    let IpAddr::V4(source) = caller.peer_addr()?.ip() else { unreachable!() };
+    assert_ne!(source, Ipv4Addr::LOCALHOST, "the caller is unknown, so a cut would leak");
+    let caller_index = usize::from(source.octets()[3]) - 1;
     let mut callee = TcpStream::connect(target).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
@@ -47,7 +53,7 @@ async fn relay(
         let now = *cut.borrow_and_update();
         let is_cut = match now {
             Cut::Nobody => false,
-            Cut::Off { index: cut, pid } => cut == index || uses_port(pid, port),
+            Cut::Off(cut) => cut == index || cut == caller_index,
             Cut::Connections => return Ok(()),
         };
         tokio::select! {
@@ -58,14 +64,21 @@ async fn relay(
     }
 }
 
-/// Whether process `pid` has a TCP socket whose own port is `port`.
-fn uses_port(pid: u32, port: u16) -> bool {
-    let Ok(descriptors) = fs::read_dir(format!("/proc/{pid}/fd")) else { return false };
-    let open: Vec<_> =
-        descriptors.flatten().flat_map(|entry| fs::read_link(entry.path())).collect();
-    let own_address = format!("0100007F:{port:04X}");
-    fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
-        let fields: Vec<&str> = line.split_whitespace().collect();
-        fields[1] == own_address && open.contains(&format!("socket:[{}]", fields[9]).into())
-    })
+/// Makes this process's connections come from `address`, so that a proxy can tell who is calling.
+pub(crate) fn call_from(address: Ipv4Addr) {
+    SOURCE.set(address).unwrap();
+}
+
+static SOURCE: OnceLock<Ipv4Addr> = OnceLock::new();
+
+/// Takes the place of libc's `connect` in this binary, so that the coordinator needs no test hook.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn connect(socket: c_int, address: *const sockaddr, length: socklen_t) -> c_int {
+    if let Some(source) = SOURCE.get() {
+        // SAFETY: the caller keeps `socket` open until this returns.
+        let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+        rustix::net::bind(socket, &SocketAddrV4::new(*source, 0)).unwrap();
+    }
+    // SAFETY: the arguments are the caller's, which must be valid for this system call.
+    unsafe { libc::syscall(libc::SYS_connect, socket, address, length) as c_int }
 }
