@@ -1,0 +1,156 @@
+//! The client API, with every call and its answer written to a history.
+
+use std::{ops::Range, time::Duration};
+
+use rand::Rng;
+use regrow_client::{Client, Result};
+use regrow_core::{
+    ByteCount, Content, FileInfo, FilePath, JobId, JobInfo, Recipe, Request, Response,
+};
+use tokio::{io::AsyncWriteExt, time::sleep};
+
+use crate::{
+    blob::{Blob, content_of},
+    history::{Answer, Call, Recorder},
+    plan::Plan,
+};
+
+/// A client that records.
+pub struct Recorded {
+    local: Client,
+    remote: Client,
+    recorder: Recorder,
+}
+
+/// How to read a file.
+#[derive(Clone, Debug)]
+pub(super) struct Reading {
+    pub(super) range: Range<u64>,
+    pub(super) is_remote: bool,
+}
+
+impl Reading {
+    pub(super) fn whole(is_remote: bool) -> Self {
+        Self { range: 0..u64::MAX, is_remote }
+    }
+
+    /// Some ranges are empty, and some reach past the end of a file of about `size`.
+    pub(super) fn draw(random: &mut impl Rng, size: u64) -> Self {
+        let (start, is_remote) = (random.random_range(0..=size), random.random());
+        match random.random() {
+            true => Self::whole(is_remote),
+            false => Self { range: start..start + random.random_range(0..=size / 2), is_remote },
+        }
+    }
+}
+
+impl Recorded {
+    pub(super) fn new(client: Client, recorder: Recorder) -> Self {
+        Self { remote: client.clone().remote(), local: client, recorder }
+    }
+
+    /// The client itself.
+    pub fn unrecorded(&self) -> &Client {
+        &self.local
+    }
+
+    /// Its file of the history.
+    pub fn recorder(&self) -> &Recorder {
+        &self.recorder
+    }
+
+    pub(super) async fn put(&self, path: &str, blob: Blob, is_remote: bool) -> Result<FileInfo> {
+        let work = async { self.client(is_remote).put_bytes(&blob.bytes(), &parse(path)).await };
+        self.recorder.record(Call::Put { path: path.to_owned(), blob }, work, describe_file).await
+    }
+
+    /// Takes about a second over it.
+    pub(super) async fn put_slowly(&self, path: &str, blob: Blob) -> Result<FileInfo> {
+        let (mut writer, reader) = tokio::io::duplex(64 << 10);
+        let feed = async move {
+            for piece in blob.bytes().chunks(blob.size.div_ceil(10) as usize) {
+                if writer.write_all(piece).await.is_err() {
+                    return;
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let (size, target) =
+            (blob.seed.is_multiple_of(2).then_some(ByteCount(blob.size)), parse(path));
+        let put = self.remote.put_stream(reader, size, &target, |_| {});
+        let work = async { tokio::join!(put, feed).0 };
+        self.recorder.record(Call::Put { path: path.to_owned(), blob }, work, describe_file).await
+    }
+
+    pub(super) async fn remove(&self, path: &str) -> Result<()> {
+        let call = Call::Remove { path: path.to_owned() };
+        self.recorder.record(call, self.local.remove(&parse(path)), |()| Answer::Done).await
+    }
+
+    pub(super) async fn remove_prefix(&self, prefix: &str) -> Result<u64> {
+        let call = Call::RemovePrefix { prefix: prefix.to_owned() };
+        let work = self.local.remove_prefix(prefix);
+        self.recorder.record(call, work, |&count| Answer::Removed(count)).await
+    }
+
+    pub(super) async fn stat(&self, path: &str) -> Result<FileInfo> {
+        let call = Call::Stat { path: path.to_owned() };
+        self.recorder.record(call, self.local.stat(&parse(path)), describe_file).await
+    }
+
+    /// One page, which every folder of a run fits in.
+    pub(super) async fn list(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
+        let work = async {
+            let page = self.local.list_page(prefix, None, Request::PAGE_ITEMS_MAX).await?;
+            Ok(page.items.iter().map(|entry| (entry.path.to_string(), entry.size.0)).collect())
+        };
+        let describe = |entries: &Vec<_>| Answer::Entries(entries.clone());
+        self.recorder.record(Call::List { prefix: prefix.to_owned() }, work, describe).await
+    }
+
+    pub(super) async fn read(&self, path: &str, reading: Reading) -> Result<Content> {
+        let Reading { range, is_remote } = reading;
+        let (call, target) = (Call::Open { path: path.to_owned() }, parse(path));
+        let describe =
+            |file: &regrow_client::File| Answer::Opened { id: file.id(), content: file.content() };
+        let file =
+            self.recorder.record(call, self.client(is_remote).open(&target), describe).await?;
+        let (path, opened) = (path.to_owned(), file.content());
+        let call = Call::Read { path, opened, range: range.clone(), is_remote };
+        let work = async { Ok(content_of(&file.read(range).await?)) };
+        self.recorder.record(call, work, |&got| Answer::Bytes(got)).await
+    }
+
+    pub(super) async fn submit(&self, plan: &Plan, recipe: &Recipe) -> Result<JobInfo> {
+        let work = self.local.submit(plan.spec(recipe));
+        self.recorder.record(Call::Submit(Box::new(plan.clone())), work, describe_job).await
+    }
+
+    /// Describes a job when it ends, or after `wait`.
+    pub(super) async fn watch(&self, folder: &str, job: JobId, wait: Duration) -> Result<JobInfo> {
+        let work = async {
+            match self.local.call(Request::WatchJob { job, wait }).await? {
+                Response::Job(job) => Ok(*job),
+                other => Err(regrow_core::ErrorKind::Failed.because(format!("got {other:?}"))),
+            }
+        };
+        self.recorder.record(Call::Watch { folder: folder.to_owned() }, work, describe_job).await
+    }
+
+    fn client(&self, is_remote: bool) -> &Client {
+        if is_remote { &self.remote } else { &self.local }
+    }
+}
+
+fn parse(path: &str) -> FilePath {
+    path.parse().expect("the bucket's name is valid, and so is the rest of each path")
+}
+
+fn describe_file(file: &FileInfo) -> Answer {
+    let exposure_us = file.exposure.as_micros() as u64;
+    Answer::File { id: file.id, content: file.content, durable: file.durable, exposure_us }
+}
+
+fn describe_job(job: &JobInfo) -> Answer {
+    Answer::Job(job.state.clone())
+}

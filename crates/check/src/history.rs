@@ -1,0 +1,248 @@
+//! The record of a run: a folder with one file of JSON lines for each process that took part.
+//!
+//! A call is written before it is sent, so a client that is killed leaves its last calls open. Times
+//! are the machine's monotonic clock, so one history comes from one machine. Clients on several
+//! machines keep a history and a bucket each.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{BufRead, BufReader, Write},
+    ops::Range,
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use regrow_core::{Content, Error, FileId, JobState};
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+
+use crate::{blob::Blob, plan::Plan};
+
+const EXTENSION: &str = "history";
+
+/// Microseconds of the machine's monotonic clock.
+pub type Time = i64;
+
+/// When a call that never returned is taken to have.
+pub const NEVER: Time = Time::MAX;
+
+/// The time now.
+pub fn now() -> Time {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec * 1_000_000 + time.tv_nsec / 1000
+}
+
+/// The promises that a run can find broken. `docs/promises.md` words them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[expect(missing_docs, reason = "docs/promises.md describes each")]
+pub enum Promise {
+    ExactBytes,
+    RetryableErrors,
+    NothingLost,
+    Linearizable,
+    AllOrNone,
+    UniqueIds,
+    DurableWhenSaved,
+    JobsSucceed,
+    Budget,
+    MemoryLimit,
+    Recovers,
+    NoCrash,
+    Refusal,
+    Quarantine,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// The evidence.
+    pub what: String,
+}
+
+impl Promise {
+    /// A violation of this promise.
+    pub fn broken(self, what: impl Into<String>) -> Violation {
+        Violation { promise: self, what: what.into() }
+    }
+}
+
+/// What a client sent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are the client API's")]
+pub enum Call {
+    Put { path: String, blob: Blob },
+    Remove { path: String },
+    RemovePrefix { prefix: String },
+    Stat { path: String },
+    List { prefix: String },
+    Open { path: String },
+    Read { path: String, opened: Content, range: Range<u64>, is_remote: bool },
+    Submit(Box<Plan>),
+    Watch { folder: String },
+}
+
+impl Call {
+    /// The path or prefix that it concerns.
+    pub fn subject(&self) -> &str {
+        match self {
+            Self::Put { path, .. }
+            | Self::Remove { path }
+            | Self::Stat { path }
+            | Self::Open { path }
+            | Self::Read { path, .. } => path,
+            Self::RemovePrefix { prefix } | Self::List { prefix } => prefix,
+            Self::Submit(plan) => &plan.folder,
+            Self::Watch { folder } => folder,
+        }
+    }
+
+    /// `/BUCKET/names/GROUP` or `/BUCKET/jobs/JOB`. No call concerns two such folders.
+    pub fn folder(&self) -> &str {
+        let subject = self.subject();
+        subject.match_indices('/').nth(3).map_or(subject, |(end, _)| &subject[..end])
+    }
+}
+
+/// What a client got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are the client API's")]
+pub enum Answer {
+    Done,
+    Removed(u64),
+    File { id: FileId, content: Content, durable: bool, exposure_us: u64 },
+    Opened { id: FileId, content: Content },
+    Entries(Vec<(String, u64)>),
+    Bytes(Content),
+    Job(JobState),
+    Error(Error),
+}
+
+/// One line of a history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Line {
+    /// A call is about to be sent. Its `number` is unique in the file.
+    Sent { number: u64, at: Time, call: Call },
+    /// That call has returned.
+    Got { number: u64, at: Time, answer: Answer },
+    /// A fault begins.
+    Fault { at: Time, what: String },
+    /// A promise was seen to break, in a way that no call shows.
+    Violation(Violation),
+    /// The cluster's settings.
+    Settings(regrow_core::Settings),
+    /// Since the faults ended, every job has been waited for and every file read.
+    Settled,
+}
+
+/// Appends to one file of a history.
+pub struct Recorder {
+    file: Mutex<File>,
+    calls: AtomicU64,
+}
+
+impl Recorder {
+    /// Starts the file `name` of the history in `dir`.
+    pub fn create(dir: &Path, name: &str) -> Result<Self> {
+        fs::create_dir_all(dir)?;
+        let path = dir.join(name).with_extension(EXTENSION);
+        let file = File::create_new(&path).with_context(|| format!("cannot create {path:?}"))?;
+        Ok(Self { file: Mutex::new(file), calls: AtomicU64::new(0) })
+    }
+
+    /// Writes a line. A history with a hole proves nothing, so a failure ends the process.
+    pub fn write(&self, line: &Line) {
+        let mut text = serde_json::to_vec(line).expect("a line is plain data");
+        text.push(b'\n');
+        self.file.lock().write_all(&text).expect("the history can be written");
+    }
+
+    /// Writes that a promise was seen to break.
+    pub fn report(&self, violation: Violation) {
+        eprintln!("VIOLATION {:?}: {}", violation.promise, violation.what);
+        self.write(&Line::Violation(violation));
+    }
+
+    /// Writes `call`, runs `work`, and writes what came of it.
+    pub async fn record<T>(
+        &self,
+        call: Call,
+        work: impl Future<Output = Result<T, Error>>,
+        describe: impl FnOnce(&T) -> Answer,
+    ) -> Result<T, Error> {
+        let number = self.calls.fetch_add(1, Ordering::Relaxed);
+        self.write(&Line::Sent { number, at: now(), call });
+        let outcome = work.await;
+        let at = now();
+        let answer = outcome.as_ref().map_or_else(|error| Answer::Error(error.clone()), describe);
+        self.write(&Line::Got { number, at, answer });
+        outcome
+    }
+}
+
+/// A call and its answer.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Operation {
+    /// What was sent.
+    pub call: Call,
+    /// When.
+    pub sent: Time,
+    /// What came back, if the client lived to see it.
+    pub answer: Option<Answer>,
+    /// When, or [`NEVER`].
+    pub returned: Time,
+}
+
+/// A whole history.
+#[derive(Debug, Default)]
+pub struct History {
+    /// In the order in which they were sent.
+    pub operations: Vec<Operation>,
+    /// The lines that are not part of an operation.
+    pub notes: Vec<Line>,
+}
+
+impl History {
+    /// Reads every file of the history in `dir`.
+    pub fn read(dir: &Path) -> Result<Self> {
+        let mut history = Self::default();
+        for entry in fs::read_dir(dir).with_context(|| format!("cannot read {dir:?}"))? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+                history.read_file(&path).with_context(|| format!("cannot read {path:?}"))?;
+            }
+        }
+        history.operations.sort_by_key(|operation| operation.sent);
+        Ok(history)
+    }
+
+    fn read_file(&mut self, path: &Path) -> Result<()> {
+        let (mut reader, mut text) = (BufReader::new(File::open(path)?), String::new());
+        let mut open = HashMap::new();
+        // A client that was killed may have left half a line at the end.
+        while reader.read_line(&mut text)? > 0 && text.ends_with('\n') {
+            match serde_json::from_str(&text)? {
+                Line::Sent { number, at, call } => {
+                    open.insert(
+                        number,
+                        Operation { call, sent: at, answer: None, returned: NEVER },
+                    );
+                }
+                Line::Got { number, at, answer } => {
+                    let sent = open.remove(&number).context("an answer has no call")?;
+                    self.operations.push(Operation { answer: Some(answer), returned: at, ..sent });
+                }
+                note => self.notes.push(note),
+            }
+            text.clear();
+        }
+        self.operations.extend(open.into_values());
+        Ok(())
+    }
+}
