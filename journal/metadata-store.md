@@ -54,6 +54,11 @@ streams, several files to a report. Applying on that thread bought nothing, and 
 would have stopped heartbeats. What is left has no hot spot: in a profile, fdatasync was 13%, and no
 function of ours above 1%. Idle, the three together use about 1.5% of a core.
 
+In the pipelines benchmark (24 jobs, 32 workers, about 300 tasks a second on average, every core busy),
+the leader took 0.2 of a core and each follower 0.09: 1.2% of the machine, of which the core's thread
+was a seventh. We had thought of spacing commits out to save CPU, and did not, since that is all there
+is to win.
+
 ## A slow disk must not cause an election
 Heartbeats have their own connections, and appending to the log only puts entries in memory for the
 writer's thread. With strace delaying every fsync of all three logs by 7 s, at a load average of 55,
