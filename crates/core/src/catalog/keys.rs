@@ -5,7 +5,8 @@ use std::marker::PhantomData;
 
 use super::records::*;
 use crate::{
-    Checkpoint, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response, StageId, TaskId,
+    Checkpoint, ContentHash, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response,
+    StageId, TaskId,
 };
 
 /// The key of a record of type `T`, or a prefix of such keys.
@@ -53,6 +54,21 @@ pub(crate) fn recipe(id: RecipeId) -> Key<RecipeRecord> {
 
 pub(crate) fn recipe_name(name: &str) -> Key<RecipeId> {
     Key::new(b'r', &[name.as_bytes()])
+}
+
+/// Absent for a recipe that is kept only for its name.
+pub(crate) fn recipe_use(id: RecipeId) -> Key<RecipeUse> {
+    Key::new(b'U', &[&id.0])
+}
+
+/// The recipe, if this is the key of a [`recipe_use`].
+pub(crate) fn as_recipe_use(key: &[u8]) -> Option<RecipeId> {
+    Some(ContentHash(key.strip_prefix(b"U")?.try_into().ok()?))
+}
+
+/// How many times recipes bundle a program file.
+pub(crate) fn program(hash: ContentHash) -> Key<u32> {
+    Key::new(b'P', &[&hash.0])
 }
 
 /// A quarantined recipe, and why.

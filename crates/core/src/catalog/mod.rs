@@ -82,17 +82,25 @@ impl Catalog {
         self.delete(key);
     }
 
-    /// Deletes up to `limit` records whose time came before `now`.
-    pub(crate) fn expire(&mut self, now: Moment, limit: usize) {
+    /// Adds `change` to a count, which is absent when it is zero, and gives the sum.
+    pub(crate) fn count(&mut self, key: Key<u32>, change: i32) -> u32 {
+        let count = self.get(&key).unwrap_or(0).checked_add_signed(change);
+        let count = count.expect("nothing is released more often than it was counted");
+        self.write(key.bytes, (count > 0).then(|| encode(&count)));
+        count
+    }
+
+    /// Deletes up to `limit` records whose time came before `now`, and gives their keys.
+    pub(crate) fn expire(&mut self, now: Moment, limit: usize) -> Vec<Vec<u8>> {
         let start = keys::expiry(self.expired_through, &[]).bytes;
         let due = self.scan_bytes(start, &keys::expiry(now, &[]).bytes, limit);
         if due.len() < limit {
             self.expired_through = now;
         }
-        for (entry, _) in due {
-            self.write(keys::expiring_key(&entry).to_vec(), None);
-            self.write(entry, None);
-        }
+        let expired: Vec<_> = due.iter().map(|(at, _)| keys::expiring_key(at).to_vec()).collect();
+        let entries = due.into_iter().map(|(entry, _)| entry);
+        entries.chain(expired.clone()).for_each(|key| self.write(key, None));
+        expired
     }
 
     /// Up to `limit` records whose keys start with `prefix` and come after `after`, in order, each

@@ -42,6 +42,14 @@ pub(crate) struct RecipeRecord {
     pub(crate) is_approved: bool,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) enum RecipeUse {
+    /// So many stages that have not been collected use it.
+    Stages(u64),
+    /// None does, and it is collected at this moment unless one comes, or it has a name.
+    IdleUntil(Moment),
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct JobRecord {
     pub(crate) id: JobId,

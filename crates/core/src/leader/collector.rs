@@ -106,6 +106,9 @@ impl Core {
                 self.catalog.delete(keys::task(TaskId { stage: id, index: file.task }));
             }
         }
+        if let Some(program) = &self.graph[id].plan.program {
+            self.count_stages(program.recipe, -1);
+        }
         self.catalog.delete(keys::plan(id));
         self.catalog.delete(keys::status(id));
         self.graph.unload(id);
@@ -116,13 +119,8 @@ impl Core {
             return;
         };
         self.catalog.delete(keys::checkpoint(file));
-        let key = keys::object(checkpoint.object);
-        match self.catalog.get(&key).expect("a checkpoint's object is counted") {
-            1 => {
-                self.catalog.delete(key);
-                self.collector.delete_object(checkpoint.object);
-            }
-            needed => self.catalog.put(key, &(needed - 1)),
+        if self.catalog.count(keys::object(checkpoint.object), -1) == 0 {
+            self.collector.delete_object(checkpoint.object);
         }
     }
 

@@ -63,7 +63,8 @@ impl Core {
 
     fn create_stage(&mut self, Planned { id, plan, recipe }: Planned) -> StageInfo {
         assert_eq!(id, self.next_stage_id(), "a job's stages are numbered as they were planned");
-        self.register(recipe);
+        let recipe = self.register(recipe);
+        self.count_stages(recipe, 1);
         for parent in plan.parents() {
             self.graph[parent].status.dependents += 1;
             self.save_status(parent);

@@ -248,8 +248,7 @@ impl Core {
         let was_available = self.graph[file].is_available();
         self.graph.update(file, |file| file.checkpoint = Some(Box::new(checkpoint)));
         self.catalog.put(keys::checkpoint(file), &checkpoint);
-        let needed = self.catalog.get(&keys::object(checkpoint.object)).unwrap_or(0);
-        self.catalog.put(keys::object(checkpoint.object), &(needed + 1));
+        self.catalog.count(keys::object(checkpoint.object), 1);
         self.announce(Fact::Durable { file });
         self.checkpointer.has_new_checkpoints = true;
         self.collector.review(file.stage);

@@ -174,7 +174,11 @@ impl Core {
         self.continue_drains();
         self.recheck_gate();
         self.sweep();
-        self.catalog.expire(self.now, EXPIRIES_PER_TICK);
+        for key in self.catalog.expire(self.now, EXPIRIES_PER_TICK) {
+            if let Some(recipe) = keys::as_recipe_use(&key) {
+                self.collect_recipe(recipe);
+            }
+        }
     }
 
     fn after(&mut self, delay: Duration, timer: Timer) {

@@ -1,6 +1,6 @@
 //! Registers recipes, has each tried once, and quarantines one whose rerun differs.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rustc_hash::FxHashMap;
 
@@ -11,10 +11,12 @@ use super::{
 use crate::{
     ContentHash, ErrorKind, Fact, FilePath, Recipe, RecipeId, RecipeInfo, RecipeState, Response,
     Result, TaskId,
-    catalog::{Catalog, RecipeRecord, encode, keys},
+    catalog::{Catalog, RecipeRecord, RecipeUse, encode, keys},
 };
 
 const RECIPE_BYTES_MAX: usize = 1 << 20;
+/// How long a recipe with no name and no stage is kept, so that a weekly job is not tried afresh.
+const IDLE_RECIPE_LIFE: Duration = Duration::from_secs(10 * 24 * 3600);
 const CACHED_RECIPES_MAX: usize = 4096;
 
 #[derive(Default)]
@@ -78,10 +80,52 @@ impl Core {
     pub(super) fn register(&mut self, recipe: Arc<Recipe>) -> RecipeId {
         let id = recipe.id();
         if !self.recipes.cache.contains_key(&id) && self.catalog.get(&keys::recipe(id)).is_none() {
+            for file in recipe.bundle.values() {
+                self.catalog.count(keys::program(file.hash), 1);
+            }
             let is_approved = recipe.no_lineage;
             self.save_recipe(id, RecipeRecord { recipe, names: Vec::new(), is_approved });
         }
         id
+    }
+
+    /// Changes the number of stages that use a recipe. At zero, its time starts to run out.
+    pub(super) fn count_stages(&mut self, id: RecipeId, change: i64) {
+        let stages = match self.catalog.get(&keys::recipe_use(id)) {
+            Some(RecipeUse::Stages(stages)) => stages,
+            Some(RecipeUse::IdleUntil(expires)) => {
+                self.catalog.delete_early(keys::recipe_use(id), expires);
+                0
+            }
+            None => 0,
+        };
+        let expires = self.now + IDLE_RECIPE_LIFE;
+        match stages.checked_add_signed(change).expect("a stage is collected once") {
+            0 => self.catalog.put_until(
+                keys::recipe_use(id),
+                &RecipeUse::IdleUntil(expires),
+                expires,
+            ),
+            stages => self.catalog.put(keys::recipe_use(id), &RecipeUse::Stages(stages)),
+        }
+    }
+
+    /// Forgets a recipe that has long been idle, and the program files that only it had (rule 3).
+    /// A quarantine stays, in case the same recipe comes again.
+    pub(super) fn collect_recipe(&mut self, id: RecipeId) {
+        let RecipeRecord { recipe, names, .. } = self.recipe(id).clone();
+        if !names.is_empty() {
+            return;
+        }
+        self.recipes.cache.remove(&id);
+        self.catalog.delete(keys::recipe(id));
+        for file in recipe.bundle.values() {
+            if self.catalog.count(keys::program(file.hash), -1) == 0
+                && let Ok(program) = self.resolve(&FilePath::of_program(file.hash))
+            {
+                self.remove_name(program);
+            }
+        }
     }
 
     /// Gives a recipe a name. Stages that were submitted under the name keep the recipe they had.
@@ -93,6 +137,7 @@ impl Core {
             let mut record = self.recipe(earlier).clone();
             record.names.retain(|other| *other != name);
             self.save_recipe(earlier, record);
+            self.count_stages(earlier, 0);
         }
         self.catalog.put(keys::recipe_name(&name), &id);
         let mut record = self.recipe(id).clone();
@@ -182,5 +227,39 @@ impl Core {
         self.graph.quarantined.insert(recipe, why.clone());
         self.announce(Fact::Quarantined { why });
         self.graph.stage_ids().into_iter().for_each(|stage| self.rescue(stage));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ByteRate, ClusterId, Epoch, Event, MemoryStore, Settings, policy};
+
+    #[test]
+    fn a_recipe_is_collected_once_it_has_long_had_neither_a_stage_nor_a_name() {
+        let (budget, worker_timeout) = (Duration::from_secs(1), Duration::from_secs(1));
+        let settings =
+            Settings { budget, budget_slots: 1, durable_rate: ByteRate(1), worker_timeout };
+        let store = MemoryStore::default();
+        store.apply(Core::create(ClusterId(1), &settings));
+        let mut core = Core::recover(Box::new(store), Epoch(1), policy::shipped()).unwrap();
+        let recipes = ["renamed", "named", "used", "idle"]
+            .map(|program| Recipe { command: vec![program.into()], ..Recipe::default() });
+        for recipe in &recipes[..2] {
+            core.add_recipe("name".into(), recipe.clone()).unwrap();
+        }
+        for recipe in &recipes[1..] {
+            let id = core.register(Arc::new(recipe.clone()));
+            core.count_stages(id, 1);
+            core.count_stages(id, -1);
+        }
+        core.count_stages(recipes[2].id(), 1);
+
+        let mut kept_after = |elapsed| {
+            core.handle(elapsed, Event::Tick);
+            recipes.each_ref().map(|recipe| core.find_recipe(&recipe.id().to_string()).is_ok())
+        };
+        assert_eq!(kept_after(IDLE_RECIPE_LIFE / 2), [true; 4]);
+        assert_eq!(kept_after(IDLE_RECIPE_LIFE * 2), [false, true, true, false]);
     }
 }
