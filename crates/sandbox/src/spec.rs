@@ -21,7 +21,7 @@ pub const PROGRAM: &str = "/program";
 pub struct Spec {
     /// The program and its arguments. A program with no `/` is looked up in the task's `PATH`.
     pub command: Vec<String>,
-    /// Variables beside the fixed `PATH`, `HOME`, `LC_ALL` and `TZ`, which they may replace.
+    /// Variables beside the fixed ones, such as `PATH` and `HOME`, which they may replace.
     pub environment: BTreeMap<String, String>,
     /// The host folder seen read-only at [`INPUTS`].
     pub inputs: PathBuf,

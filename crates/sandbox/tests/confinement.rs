@@ -52,12 +52,12 @@ fn a_task_sees_no_host_file_descriptor_or_variable() {
     let (path, descriptor) = (slot.path("token"), token.as_raw_fd());
     let script = format!(
         "cat {0} /in/../token /../..{0} /proc/1/root{0} /dev/fd/{descriptor} /etc/shadow; \
-         ls /proc/1; env | cut -d= -f1 | sort | xargs; ls / | grep -v -e ^lib -e bin | xargs",
+         ls /proc/1; env | cut -d= -f1 | grep -v JAVA_TOOL | sort | xargs; ls / | grep -v -e ^lib -e bin | xargs",
         path.display()
     );
     for pins in modes() {
         let seen = slot.output(&slot.script(&script, pins));
-        assert_eq!(seen, "HOME LC_ALL PATH PWD TZ\ndev etc in out proc program tmp usr\n");
+        assert_eq!(seen, "HOME LC_ALL PATH PWD TZ\ndev etc in out proc program tmp usr var\n");
     }
 }
 

@@ -120,6 +120,8 @@ fn check(program: &Program) -> Result<(), String> {
 
 /// Runs a later task, and reruns it in another slot with only the runtime that was kept of it.
 fn repeats(mut slot: Slot, script: &str, runtime: &[PathBuf]) -> Result<bool, String> {
+    // The clock at the end shows differences in the run that happened not to reach the output.
+    let script = &format!("({script}) && date +%s.%N");
     let pins = Pins::new(43);
     fs::write(slot.path("in/0"), input(true)).unwrap();
     let (first, output) = slot.run(&spec_for(&slot, script, runtime, &pins));

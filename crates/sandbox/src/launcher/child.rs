@@ -23,6 +23,10 @@ use crate::{
 const ENVIRONMENT: [(&str, &str); 4] =
     [("PATH", "/usr/local/bin:/usr/bin:/bin"), ("HOME", SCRATCH), ("LC_ALL", "C"), ("TZ", "UTC")];
 
+/// Java compiles on a thread of its own, which gets no turn while a hot loop runs. This makes the
+/// loop wait for the compiler.
+const PINNED_ENVIRONMENT: (&str, &str) = ("JAVA_TOOL_OPTIONS", "-Xbatch");
+
 /// Programs can read these, and the stack's decides where memory is mapped, so they are the same
 /// on every host.
 const RESOURCE_LIMITS: [(Resource, u64); 5] = [
@@ -91,6 +95,7 @@ fn confine(spec: &Spec, [stdin, stdout, stderr]: [&File; 3]) -> io::Result<()> {
 
 fn exec(spec: &Spec, before_exec: impl FnOnce() -> io::Result<()>) -> io::Result<Infallible> {
     let mut environment = BTreeMap::from(ENVIRONMENT);
+    environment.extend(spec.pins.as_ref().map(|_| PINNED_ENVIRONMENT));
     environment.extend(spec.environment.iter().map(|(name, value)| (&name[..], &value[..])));
     let program = spec.command.first().ok_or_else(|| io::Error::other("the command is empty"))?;
     let candidates = if program.contains('/') {

@@ -38,13 +38,14 @@ const OWN_FILES: [(&str, &str); 4] = [
     ("/etc/hosts", "127.0.0.1 localhost regrow\n"),
     ("/etc/nsswitch.conf", "passwd: files\ngroup: files\nhosts: files\n"),
 ];
-const OWN_LINKS: [(&str, &str); 6] = [
+const OWN_LINKS: [(&str, &str); 7] = [
     ("/dev/fd", "/proc/self/fd"),
     ("/dev/stdin", "/proc/self/fd/0"),
     ("/dev/stdout", "/proc/self/fd/1"),
     ("/dev/stderr", "/proc/self/fd/2"),
     ("/dev/random", "urandom"),
     ("/dev/shm", SCRATCH),
+    ("/var/tmp", SCRATCH),
 ];
 
 const WRITABLE: u64 = libc::MOUNT_ATTR_NOSUID | libc::MOUNT_ATTR_NODEV;
@@ -111,6 +112,10 @@ impl Root {
                 }
             }
         }
+        // Last, so that no mount point is created by way of one. A runtime folder may be in the way.
+        for (path, target) in OWN_LINKS.into_iter().filter(|(path, _)| !outside(path).exists()) {
+            symlink(target, outside(path))?;
+        }
         let top = open_tree(CWD, MOUNT_POINT, OpenTreeFlags::OPEN_TREE_CLOEXEC)?;
         restrict(&top, READ_ONLY, 0).context("make the root read-only")?;
         Ok(Self { base, runtime, mounted, attached: [None; 4] })
@@ -174,14 +179,11 @@ fn identify(folder: &Path, access: u64) -> io::Result<(u64, u64)> {
 }
 
 fn build_skeleton(pinned: bool) -> io::Result<()> {
-    for folder in [INPUTS, OUTPUTS, SCRATCH, PROGRAM, "/etc", "/dev", "/proc"] {
+    for folder in [INPUTS, OUTPUTS, SCRATCH, PROGRAM, "/etc", "/dev", "/proc", "/var"] {
         fs::create_dir(outside(folder))?;
     }
     for (path, text) in OWN_FILES {
         fs::write(outside(path), text)?;
-    }
-    for (path, target) in OWN_LINKS {
-        symlink(target, outside(path))?;
     }
     // The tracer answers a pinned task's reads. Should it miss one, /dev/full gives zeros.
     let random = if pinned { "/dev/full" } else { "/dev/urandom" };
