@@ -15,6 +15,7 @@ use regrow_core::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    copy_trace::{Change, CopyTrace},
     memory::FileCopy,
     outbox::{Outbox, SessionOutbox},
 };
@@ -24,6 +25,7 @@ const INVENTORY_PAGE_FILES: usize = 1024;
 /// What the worker holds and does, as the leader sees it.
 pub(crate) struct Holdings {
     outbox: Arc<Outbox>,
+    trace: CopyTrace,
     state: Mutex<State>,
 }
 
@@ -36,8 +38,8 @@ struct State {
 }
 
 impl Holdings {
-    pub(crate) fn new(outbox: Arc<Outbox>) -> Self {
-        Self { outbox, state: Mutex::default() }
+    pub(crate) fn new(outbox: Arc<Outbox>, trace: CopyTrace) -> Self {
+        Self { outbox, trace, state: Mutex::default() }
     }
 
     /// Sends the inventory and all later reports to `session`, and gives the hello that goes first.
@@ -71,6 +73,7 @@ impl Holdings {
     /// Ends every attempt and drops every copy, to start afresh as a member of `cluster`.
     pub(crate) fn reset(&self, cluster: Option<ClusterId>) {
         let old = std::mem::replace(&mut *self.state.lock(), State { cluster, ..State::default() });
+        self.trace.record(Change::Emptied, []);
         old.running.values().for_each(|(_, settled)| settled.cancel());
     }
 
@@ -85,6 +88,7 @@ impl Holdings {
             && let Entry::Vacant(place) = state.copies.entry(file)
         {
             place.insert(copy.clone());
+            self.trace.record(Change::Kept, [file]);
             self.outbox.send(Report::Gained(vec![file]));
         }
     }
@@ -96,6 +100,7 @@ impl Holdings {
         for file in files.iter().filter(|file| !reported.contains(file)) {
             state.copies.remove(file);
         }
+        self.trace.record(Change::Dropped, files.iter().copied());
     }
 
     pub(crate) fn attempts_running(&self) -> usize {
@@ -122,6 +127,7 @@ impl Holdings {
         for (file, copy) in outputs_of(&result).zip(outputs) {
             state.copies.entry(file).or_insert(copy);
         }
+        self.trace.record(Change::Kept, outputs_of(&result));
         state.finished.insert(result.attempt.id, result.clone());
         self.outbox.send(Report::Finished(Box::new(result)));
     }

@@ -11,6 +11,7 @@
 mod attempt;
 mod checkpoint;
 mod config;
+mod copy_trace;
 mod fetch;
 mod holdings;
 mod memory;

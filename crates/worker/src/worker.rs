@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anyhow::Context;
 use parking_lot::Mutex;
 use regrow_client::Client;
 use regrow_core::{ClusterId, ErrorKind, Incarnation, Peer, Result, WorkerInfo};
@@ -12,6 +13,7 @@ use tokio::runtime::Handle;
 use crate::{
     Config,
     attempt::Attempts,
+    copy_trace::CopyTrace,
     fetch::Fetches,
     holdings::Holdings,
     memory::{Room, Tmpfs},
@@ -44,6 +46,8 @@ impl Worker {
         data: Handle,
     ) -> anyhow::Result<Arc<Self>> {
         let outbox = Arc::new(Outbox::default());
+        let copy_trace = CopyTrace::open(config.trace_file.as_deref())
+            .context("cannot open the trace of copies")?;
         let info = WorkerInfo {
             peer: Arc::new(peer),
             incarnation: Incarnation(rand::random()),
@@ -59,7 +63,7 @@ impl Worker {
             data,
             room: Room::new(config.memory, tmpfs.clone(), outbox.clone()),
             tmpfs,
-            holdings: Holdings::new(outbox),
+            holdings: Holdings::new(outbox, copy_trace),
             attempts: Attempts::new(&config)?,
             fetches: Fetches::new(),
             client: Client::new(config.coordinators.clone(), token.clone()),
