@@ -101,7 +101,7 @@ fn pipeline(task_size: ByteCount, seed: u64) -> Workload {
         let kept = [MIDDLE.stage, STAGES - 1].contains(&stage);
         Stage { operator, format, seed, input, task_sizes: vec![task_size; TASKS], kept }
     });
-    Workload { stored, jobs: vec![Job { stages: stages.collect() }] }
+    Workload { stored, jobs: vec![Job { stages: stages.collect() }], names_scratch: false }
 }
 
 /// Shows the job's progress on a terminal until its first `stages` stages are saved.

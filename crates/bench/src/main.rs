@@ -3,13 +3,16 @@
 //! A benchmark draws a [`workload`], hands it to runners ([`no_store`], [`cluster`]) that each give
 //! an [`outcome`], checks those against the no-store run's, and prints a [`report`].
 
+mod audit;
 mod cluster;
 mod demo;
 mod machine;
 mod no_store;
 mod outcome;
 mod pipelines;
+mod pressure;
 mod ratios;
+mod recovery;
 mod report;
 mod sandbox;
 mod workload;
@@ -25,6 +28,10 @@ enum Command {
     Pipelines(pipelines::Arguments),
     /// What the sandbox costs, against the same programs run natively
     Sandbox(sandbox::Arguments),
+    /// Lose racks, and all workers, under the main job's load, and audit the budget and the reruns
+    Recovery(recovery::Arguments),
+    /// More live data than memory, bursts, and a shuffle that does not fit and loses a rack
+    Pressure(pressure::Arguments),
     /// Run a 40-stage pipeline, kill a rack in the middle, and check the result
     Demo,
     #[command(name = no_store::SUBCOMMAND, hide = true)]
@@ -35,6 +42,8 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Pipelines(arguments) => machine::until_interrupted(pipelines::run(arguments)),
         Command::Sandbox(arguments) => sandbox::run(&arguments),
+        Command::Recovery(arguments) => machine::until_interrupted(recovery::run(arguments)),
+        Command::Pressure(arguments) => machine::until_interrupted(pressure::run(arguments)),
         Command::Demo => machine::until_interrupted(demo::run()),
         Command::NoStoreChild => no_store::serve(),
     };

@@ -19,7 +19,7 @@ use crate::{
     workload::{Inputs, Plan, Shape},
 };
 
-const RACKS_MAX: usize = 8;
+pub(crate) const RACKS_MAX: usize = 8;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
@@ -121,7 +121,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// One single-slot worker for each slot, at the brief's ratios.
-fn cluster_options(plan: &Plan, ratios: Ratios) -> Options {
+pub(crate) fn cluster_options(plan: &Plan, ratios: Ratios) -> Options {
     let mut memory = ratios.memory().scaled(1.0 / plan.slots as f64);
     // A run of a few jobs leaves slots idle, and so derives less memory than its tasks need.
     let least = plan.workload.largest_task().scaled(2.0).max(ByteCount::mib(64));

@@ -1,4 +1,4 @@
-//! The demo and a small `pipelines`, run as a user runs them, on real clusters.
+//! The demo and a small version of each benchmark, run as a user runs them, on real clusters.
 
 use std::{
     io::{BufRead, BufReader},
@@ -47,6 +47,23 @@ fn pipelines_survives_a_rack_and_ends_with_a_line_of_json() {
     let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
     assert!(line["wrong_outputs"] == 0 && line["failed_jobs"] == 0, "{stdout}");
     assert!(line["share_rack_loss"].is_f64() && line["share"].is_null(), "{stdout}");
+}
+
+#[test]
+fn an_auditor_finds_the_budget_kept_and_nothing_lost_when_racks_and_all_workers_die() {
+    let stdout =
+        stdout_of("recovery --slots 4 --task-size 256KiB --only rack,all,one-slot").unwrap();
+    let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert!(line["budget_violations"] == 0 && line["lost_files"] == 0, "{stdout}");
+    assert!(line["rerun_over_minimum"].is_f64() && line["detection_s"].is_f64(), "{stdout}");
+}
+
+#[test]
+fn jobs_that_do_not_fit_in_memory_end_with_the_right_outputs() {
+    let stdout = stdout_of("pressure --slots 3 --memory 32MiB").unwrap();
+    let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert!(line["failed_jobs"] == 0 && line["lost_files"] == 0, "{stdout}");
+    assert!(line["peak_memory_over_limit"].as_f64() > Some(0.5), "{stdout}");
 }
 
 #[test]

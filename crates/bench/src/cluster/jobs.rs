@@ -6,7 +6,7 @@ use regrow_core::{
     StageSpec,
 };
 
-use crate::workload::{Input, Operator, StageIndex, Workload};
+use crate::workload::{Input, Operator, SCRATCH, StageIndex, Workload};
 
 /// Turns a workload's jobs into specs, in order.
 pub(super) struct Translator<'a> {
@@ -38,6 +38,9 @@ impl Translator<'_> {
         let (naming, keep) = if stage.kept {
             let paths = (0..stage.tasks()).map(|task| index.path(task).parse());
             (Naming::Paths(paths.collect::<Result<_, _>>()?), Keep::Forever)
+        } else if self.workload.names_scratch {
+            let folder = format!("{SCRATCH}/job-{:03}/stage-{:02}", index.job, index.stage);
+            (Naming::Folder(folder), Keep::UntilConsumed)
         } else {
             (Naming::Unnamed, Keep::UntilConsumed)
         };

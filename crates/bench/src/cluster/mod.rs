@@ -4,22 +4,18 @@ mod jobs;
 mod testbed;
 
 use std::{
-    collections::BTreeMap,
     fmt,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
+use anyhow::{Result, ensure};
 use regrow::local::Options;
 use regrow_core::{ByteCount, Totals};
 
 pub(crate) use testbed::Testbed;
 
 use crate::{machine::CpuTime, outcome::Outcome, workload::Plan};
-
-const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// What goes wrong during a run.
 #[derive(Clone, Copy)]
@@ -79,12 +75,7 @@ pub(crate) async fn run(
     let start = Instant::now();
     let jobs = async {
         let jobs = testbed.submit(&plan.workload).await?;
-        let ends = jobs.into_iter().enumerate().map(async |(number, job)| {
-            let end = testbed.await_job(job, start + plan.deadline).await;
-            end.inspect_err(|error| eprintln!("job {number} failed: {error:#}")).ok()?;
-            Some(start.elapsed())
-        });
-        anyhow::Ok(join_all(ends).await)
+        anyhow::Ok(testbed.await_jobs(&jobs, plan, start).await)
     };
     let mut loss = None;
     let faults = async {
@@ -124,18 +115,10 @@ async fn inject(
             tokio::time::sleep_until((start + time).into()).await;
         }
         Fault::LoseFullestRack(HalfTime::HalfOfTasksSaved) => {
-            let half = plan.workload.task_count() as u64 / 2;
-            while testbed.status().await?.totals.tasks_saved < half {
-                tokio::time::sleep(POLL_PERIOD).await;
-            }
+            testbed.await_tasks_saved(plan.workload.task_count() / 2).await?;
         }
     }
-    let mut racks = BTreeMap::<String, ByteCount>::new();
-    for worker in testbed.status().await?.workers {
-        *racks.entry(worker.info.rack).or_default() += worker.memory_used;
-    }
-    let fullest = racks.into_iter().max_by_key(|&(_, memory_used)| memory_used);
-    let (rack, memory_used) = fullest.context("the cluster has no workers")?;
+    let (rack, memory_used) = testbed.fullest_rack().await?;
     let at = start.elapsed();
     testbed.kill_rack(&rack).await?;
     Ok(Some(RackLoss { rack, memory_used, at }))

@@ -1,12 +1,16 @@
 //! A local cluster with a workload's stored files in it, and the steps that runs are made of.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Instant};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use regrow::local::{Guard, Options, Role};
 use regrow_client::{Client, JobError, Program};
-use regrow_core::{ClusterStatus, JobId, Recipe};
+use regrow_core::{ByteCount, ClusterStatus, JobId, Recipe};
 use tokio::time::timeout_at;
 
 use super::jobs::Translator;
@@ -18,12 +22,13 @@ use crate::{
 
 /// Few enough that each ends soon, though all share the durable link.
 const UPLOADS_AT_ONCE: usize = 8;
+const POLL_PERIOD: Duration = Duration::from_millis(100);
 
 /// Dropping it takes the cluster down, and then removes its folder.
 pub(crate) struct Testbed {
     pub(crate) client: Client,
     program: Recipe,
-    cluster: Guard,
+    pub(crate) cluster: Guard,
     _scratch: Scratch,
 }
 
@@ -35,7 +40,8 @@ impl Testbed {
         folder_to_keep: Option<PathBuf>,
     ) -> Result<Self> {
         let scratch = Scratch::new_in(&std::env::temp_dir())?;
-        let options = Options { trace: folder_to_keep.is_some(), ..options.clone() };
+        let options =
+            Options { trace: options.trace || folder_to_keep.is_some(), ..options.clone() };
         let folder = folder_to_keep.unwrap_or_else(|| scratch.path().join("cluster"));
         ensure!(!folder.exists(), "{} exists: remove it, or choose another", folder.display());
         let cluster = Guard::up(&machine::program_beside_this_one("regrow")?, &folder, &options)?;
@@ -53,12 +59,37 @@ impl Testbed {
 
     /// Submits one job after another, since that sets their ages and a hand-off needs an id.
     pub(crate) async fn submit(&self, workload: &Workload) -> Result<Vec<JobId>> {
-        let mut translator = Translator { workload, program: &self.program, submitted: Vec::new() };
-        for number in 0..workload.jobs.len() {
+        self.submit_more(workload, Vec::new(), workload.jobs.len()).await
+    }
+
+    /// Submits the jobs after those `submitted`, until there are `count` in all.
+    pub(crate) async fn submit_more(
+        &self,
+        workload: &Workload,
+        submitted: Vec<JobId>,
+        count: usize,
+    ) -> Result<Vec<JobId>> {
+        let mut translator = Translator { workload, program: &self.program, submitted };
+        for number in translator.submitted.len()..count {
             let job = self.client.submit(translator.next_job()?).await;
             translator.submitted.push(job.with_context(|| format!("job {number} was refused"))?.id);
         }
         Ok(translator.submitted)
+    }
+
+    /// For each job, how long after `start` it succeeded, if it did so by the plan's deadline.
+    pub(crate) async fn await_jobs(
+        &self,
+        jobs: &[JobId],
+        plan: &Plan,
+        start: Instant,
+    ) -> Vec<Option<Duration>> {
+        let ends = jobs.iter().map(async |&job| {
+            let end = self.await_job(job, start + plan.deadline).await;
+            end.inspect_err(|error| eprintln!("job {job} failed: {error:#}")).ok()?;
+            Some(start.elapsed())
+        });
+        join_all(ends).await
     }
 
     /// Waits for a job to succeed. One that is still running at the deadline is cancelled.
@@ -74,6 +105,24 @@ impl Testbed {
 
     pub(crate) async fn status(&self) -> Result<ClusterStatus> {
         Ok(self.client.status().await?)
+    }
+
+    /// Returns once this many tasks are saved. It has no deadline of its own.
+    pub(crate) async fn await_tasks_saved(&self, count: usize) -> Result<()> {
+        while self.status().await?.totals.tasks_saved < count as u64 {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        Ok(())
+    }
+
+    /// The rack with the most memory in use, and how much that is.
+    pub(crate) async fn fullest_rack(&self) -> Result<(String, ByteCount)> {
+        let mut racks = BTreeMap::<String, ByteCount>::new();
+        for worker in self.status().await?.workers {
+            *racks.entry(worker.info.rack).or_default() += worker.memory_used;
+        }
+        let fullest = racks.into_iter().max_by_key(|&(_, memory_used)| memory_used);
+        fullest.context("the cluster has no workers")
     }
 
     /// Kills a rack's workers with SIGKILL, and gives their names.

@@ -35,6 +35,8 @@ pub(crate) struct Plan {
 pub(crate) struct Workload {
     pub(crate) stored: Vec<StoredFile>,
     pub(crate) jobs: Vec<Job>,
+    /// Whether the outputs that are not kept have paths too, so that clients can read them.
+    pub(crate) names_scratch: bool,
 }
 
 /// A file that exists before the clock starts.
@@ -162,6 +164,9 @@ impl StageIndex {
         format!("/results/job-{:03}/stage-{:02}/part-{task:02}", self.job, self.stage)
     }
 }
+
+/// Where the outputs that are not kept are, in a workload that names them.
+pub(crate) const SCRATCH: &str = "/scratch";
 
 impl StoredFile {
     pub(crate) fn path(&self) -> String {
