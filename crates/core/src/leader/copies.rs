@@ -114,7 +114,7 @@ impl Core {
         }
         if !is_live || file.is_durable() && file.readers == 0 {
             for &holder in &file.holders {
-                self.workers[holder].cached.touch(id);
+                self.workers[holder].cached.touch(id, file.content.size);
             }
         }
     }

@@ -80,7 +80,9 @@ impl Core {
     /// Gives a ready run to `picked`, or to another worker if it does not suit that one.
     pub(super) fn assign(&mut self, task: TaskId, picked: SessionId) {
         self.reset_run(task);
-        let least = self.demand(task).least();
+        let demand = self.demand(task);
+        let (least, picked) =
+            (demand.least(), self.roomier(task, &demand, picked).unwrap_or(picked));
         let avoid = self.runs.by_task[&task].setbacks.as_ref().and_then(|setbacks| setbacks.avoid);
         let is_big_enough = |session| self.workers[session].info.memory >= least;
         let session = if is_big_enough(picked) && avoid != Some(picked) {
@@ -97,6 +99,19 @@ impl Core {
         self.workers[session].parked.push_back(task);
         self.start_parked(session);
         self.note_load(session);
+    }
+
+    /// Another worker for a run that would crowd `picked`. A fetch costs far less than the spill to
+    /// durable storage that it would come to.
+    fn roomier(&mut self, task: TaskId, demand: &Demand, picked: SessionId) -> Option<SessionId> {
+        let inputs = self.graph[task.stage].plan.inputs_of(task.index);
+        let local = inputs.filter(|input| self.workers[picked].copies.contains(input));
+        let local = local.map(|input| footprint(self.graph[input].content.size)).sum();
+        let bytes = demand.inputs + demand.outputs_within(self.workers[picked].info.memory);
+        if self.has_room(picked, bytes.saturating_sub(local)) {
+            return None;
+        }
+        self.next_vacant_that(|core, session| core.has_room(session, bytes))
     }
 
     fn on_too_big(&mut self, task: TaskId, least: ByteCount) {

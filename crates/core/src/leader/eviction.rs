@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, time::Duration};
 
-use hashlink::LinkedHashSet;
+use hashlink::LinkedHashMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::{Core, copies::footprint, link::Reason};
@@ -21,15 +21,25 @@ const SEARCH_PAUSE: Duration = Duration::from_millis(40);
 
 /// A worker's copies that cost nothing to drop, in the order in which they were last of use.
 #[derive(Default)]
-pub(super) struct Cached(LinkedHashSet<FileId, FxBuildHasher>);
+pub(super) struct Cached {
+    footprints: LinkedHashMap<FileId, ByteCount, FxBuildHasher>,
+    bytes: ByteCount,
+}
 
 impl Cached {
-    pub(super) fn touch(&mut self, file: FileId) {
-        self.0.insert(file);
+    pub(super) fn touch(&mut self, file: FileId, size: ByteCount) {
+        self.bytes -= self.footprints.insert(file, footprint(size)).unwrap_or_default();
+        self.bytes += footprint(size);
     }
 
     pub(super) fn remove(&mut self, file: FileId) {
-        self.0.remove(&file);
+        self.bytes -= self.footprints.remove(&file).unwrap_or_default();
+    }
+
+    fn take_oldest(&mut self) -> Option<FileId> {
+        let (file, footprint) = self.footprints.pop_front()?;
+        self.bytes -= footprint;
+        Some(file)
     }
 }
 
@@ -77,11 +87,24 @@ impl Core {
         }
     }
 
+    /// What a worker holds, and what its attempts will add to that.
+    fn need(&self, session: SessionId) -> ByteCount {
+        let worker = &self.workers[session];
+        let reserved = worker.attempts.iter().map(|id| self.runs.attempts[id].new_bytes).sum();
+        worker.copy_bytes + worker.held_bytes + reserved
+    }
+
+    /// Whether a worker could take `bytes` more, and give up nothing but [`Cached`] copies for it.
+    pub(super) fn has_room(&self, session: SessionId, bytes: ByteCount) -> bool {
+        let worker = &self.workers[session];
+        let need = self.need(session).saturating_sub(worker.cached.bytes);
+        need + bytes <= worker.info.memory.scaled(CACHED_SHARE_MAX)
+    }
+
     /// How much a worker must free to have its attempts' needs within this share of its memory.
     fn excess(&self, session: SessionId, share: f64) -> ByteCount {
         let worker = &self.workers[session];
-        let reserved = worker.attempts.iter().map(|id| self.runs.attempts[id].new_bytes).sum();
-        let need = worker.copy_bytes + worker.held_bytes + reserved;
+        let need = self.need(session);
         let shortage = Some(worker.shortage.bytes).filter(|_| self.now < worker.shortage.expires);
         need.saturating_sub(worker.info.memory.scaled(share)).max(shortage.unwrap_or_default())
     }
@@ -94,14 +117,16 @@ impl Core {
 
     /// The usual case, which looks only at the copies that it drops.
     fn evict_cached(&mut self, session: SessionId) {
-        for _ in 0..self.workers[session].cached.0.len() {
+        for _ in 0..self.workers[session].cached.footprints.len() {
             if self.excess(session, CACHED_SHARE_MAX) == ByteCount::ZERO {
                 return;
             }
-            let Some(file) = self.workers[session].cached.0.pop_front() else { return };
+            let Some(file) = self.workers[session].cached.take_oldest() else { return };
             match self.cost_of_evicting(file) {
                 _ if self.graph[file].readers > 0 => {}
-                None | Some(Cost::Favoured) => self.workers[session].cached.touch(file),
+                None | Some(Cost::Favoured) => {
+                    self.workers[session].cached.touch(file, self.graph[file].content.size);
+                }
                 Some(Cost::Recomputable | Cost::Checkpoint) => {}
                 Some(_) => self.evict(session, file),
             }

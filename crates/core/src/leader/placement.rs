@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::{
     Core,
     runs::{Rank, RunState, Urgency},
+    sessions::PROBES_MAX,
 };
 use crate::{ByteCount, Purpose, SessionId, TaskId};
 
@@ -178,7 +179,10 @@ impl Core {
                 RunState::Ready(Affinity::Leaning(session)) => Some(session),
                 _ => None,
             };
-            let leaning = leaning.filter(|session| self.vacant(vacancy).contains(session));
+            // All the tasks of a shuffle lean the same way, and must not pile up there.
+            let leaning = leaning.filter(|&session| {
+                self.vacant(vacancy).contains(&session) && self.workers[session].attempts.len() <= 1
+            });
             let Some(session) = leaning.or_else(|| self.take_turn(vacancy)) else { return };
             let next = self.own_run(session, vacancy).map_or(homeless, |own| own.min(homeless));
             self.assign(next.task, session);
@@ -210,6 +214,21 @@ impl Core {
         let pick = *later.or(vacant.first())?;
         self.placement.last_pick = Some(pick);
         Some(pick)
+    }
+
+    /// A worker that could take an attempt and passes `test`, if one is soon found.
+    pub(super) fn next_vacant_that(
+        &mut self,
+        test: impl Fn(&Self, SessionId) -> bool,
+    ) -> Option<SessionId> {
+        for vacancy in [Vacancy::FreeSlot, Vacancy::Queue] {
+            for _ in 0..self.vacant(vacancy).len().min(PROBES_MAX) {
+                if let Some(session) = self.take_turn(vacancy).filter(|&pick| test(self, pick)) {
+                    return Some(session);
+                }
+            }
+        }
+        None
     }
 
     /// Starts the oldest queued job if a worker has nothing to do, and says whether it did.

@@ -1,7 +1,7 @@
 //! Living with full memory.
 
-use regrow_core::ByteCount;
-use regrow_sim::{Config, Work, World, stage};
+use regrow_core::{ByteCount, Mapping, StageSpec};
+use regrow_sim::{Config, Work, World, input, stage};
 
 use crate::rig::*;
 
@@ -15,4 +15,19 @@ fn a_file_that_a_task_reads_twice_takes_its_memory_once() {
 
     lose_all_memory(&mut world);
     world.read("/out/part-00000").unwrap();
+}
+
+#[test]
+fn a_shuffle_spreads_over_the_cluster_rather_than_spill_from_one_worker() {
+    let config = Config { workers: 8, slots: 8, memory: ByteCount::mib(32), ..without_cuts() };
+    let mut world = World::new(config);
+    let work = Work { bytes: ByteCount::mib(6), spread: 0.1, ..WORK };
+    let map = StageSpec { outputs: 8, ..stage("map", 8, work, vec![]) };
+    let reduce = stage("reduce", 8, work, vec![input("map", Mapping::Shuffle)]);
+    let last = stage("last", 8, work, vec![input("reduce", Mapping::OneToOne)]);
+    let job = world.submit(vec![map, reduce, last]);
+
+    // A trial takes two runs.
+    assert!(world.await_job(job).elapsed < SECOND * 11 / 2);
+    assert_eq!(world.history().bytes_written, ByteCount::ZERO);
 }
