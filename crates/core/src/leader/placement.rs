@@ -12,7 +12,7 @@ use super::{
     runs::{Rank, RunState, Urgency},
     sessions::PROBES_MAX,
 };
-use crate::{ByteCount, Purpose, SessionId, TaskId};
+use crate::{ByteCount, Moment, Purpose, SessionId, TaskId};
 
 /// A file with more holders than this is taken to be everywhere.
 const WIDELY_HELD: usize = 4;
@@ -22,6 +22,10 @@ const ADOPTION_WINDOW: Duration = Duration::from_millis(500);
 const RECALL_AFTER: Duration = Duration::from_millis(100);
 /// New jobs wait while this share of all memory cannot be freed without the link.
 const PINNED_SHARE_MAX: f64 = 0.5;
+/// New jobs wait while there are this many runs for each slot, whatever those are waiting for.
+const RUNS_PER_SLOT: f64 = 1.5;
+/// If half of all slots are idle all the same, jobs start one at a time, at least this often.
+const STALLED_START_INTERVAL_MAX: Duration = Duration::from_secs(2);
 /// The most tasks that wait for a spare slot to be audited in.
 const AUDITS_WAITING_MAX: usize = 64;
 
@@ -39,6 +43,7 @@ pub(super) struct Placement {
     changed: BTreeSet<SessionId>,
     /// The worker last picked for no better reason than that it was its turn.
     last_pick: Option<SessionId>,
+    last_job_start: Moment,
     audits: Vec<TaskId>,
 }
 
@@ -235,11 +240,25 @@ impl Core {
     fn start_next_job(&mut self) -> bool {
         let Some(&next) = self.jobs.queued.front() else { return false };
         let is_worker_free = !self.placement.idle.is_empty() || !self.placement.roomy.is_empty();
-        let may_start = is_worker_free && self.why_jobs_queue().is_none();
+        let may_start =
+            is_worker_free && self.has_slots_to_spare() && self.why_jobs_queue().is_none();
         if may_start {
+            self.placement.last_job_start = self.now;
             self.start_jobs_through(next);
         }
         may_start
+    }
+
+    /// A run that waits for a trial, a rebuild or the gate leaves its slot free, but only for now.
+    /// Jobs that were started in such gaps would stay, each on a slot or two: that makes their stages
+    /// narrow and their charges high, and then the link cannot keep up with their cuts.
+    fn has_slots_to_spare(&self) -> bool {
+        let is_claimed =
+            self.runs.by_task.len() as f64 >= self.workers.slots as f64 * RUNS_PER_SLOT;
+        let pause = (self.settings.budget / 4).min(STALLED_START_INTERVAL_MAX);
+        let is_stalled = (self.runs.attempts.len() as u64) * 2 <= self.workers.slots
+            && self.now - self.placement.last_job_start > pause;
+        !is_claimed || is_stalled
     }
 
     /// Why starting another job would only slow those that are running, if it would.

@@ -42,8 +42,9 @@ pub(super) struct Workers {
     unreported_silence: Duration,
     /// Workers whose memory use has grown since it was last looked at.
     pub(super) crowded: BTreeSet<SessionId>,
-    /// The memory of all workers that have a session.
+    /// The memory and the slots of all workers that have a session.
     pub(super) memory: ByteCount,
+    pub(super) slots: u64,
     last_tick: Moment,
 }
 
@@ -92,6 +93,7 @@ impl Workers {
             turns: VecDeque::new(),
             crowded: BTreeSet::new(),
             memory: ByteCount::ZERO,
+            slots: 0,
             last_tick: now,
         }
     }
@@ -221,6 +223,7 @@ impl Core {
         self.workers.members.insert(name.clone(), Member { record, session: Some(session) });
         let is_foreign = cluster.is_some_and(|cluster| cluster != self.cluster);
         self.workers.memory += info.memory;
+        self.workers.slots += u64::from(info.slots);
         self.workers.sessions.insert(session, Worker::new(info, is_foreign));
         self.workers.turns.push_back(session);
         let heartbeat = self.settings.worker_timeout / HEARTBEATS_PER_TIMEOUT;
@@ -332,6 +335,7 @@ impl Core {
         self.workers.turns.retain(|&other| other != session);
         self.workers.crowded.remove(&session);
         self.workers.memory -= worker.info.memory;
+        self.workers.slots -= u64::from(worker.info.slots);
         self.note_load(session);
         let name = &worker.info.peer.name;
         self.workers.members.get_mut(name).expect("the worker has joined").session = None;

@@ -4,5 +4,6 @@
 //! Unless a story says otherwise there are four workers in two racks, the budget is ten seconds, and
 //! a task takes a second and writes a mebibyte.
 
+mod admission;
 mod memory;
 mod rig;

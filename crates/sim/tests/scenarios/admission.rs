@@ -1,0 +1,28 @@
+//! When a queued job starts.
+
+use regrow_core::JobState;
+use regrow_sim::{Config, Work, World, stage};
+
+use crate::rig::*;
+
+#[test]
+fn the_slots_that_a_trial_leaves_free_do_not_start_every_queued_job() {
+    let mut world = World::new(Config::default());
+    for _ in 0..20 {
+        world.submit(vec![stage("only", 8, WORK, vec![])]);
+    }
+    world.pass(SECOND);
+    assert!(world.status().jobs_running <= 3);
+}
+
+#[test]
+fn a_trial_that_hangs_does_not_keep_other_jobs_queued() {
+    let mut world = World::new(Config::default());
+    run(&mut world, vec![stage("approved", 1, WORK, vec![])]);
+    let mut hanging = stage("hanging", 100, Work { time: SECOND * 3600, ..WORK }, vec![]);
+    hanging.recipe = regrow_core::RecipeRef::Inline(regrow_sim::Behaviour::Crashing.recipe());
+    world.submit(vec![hanging]);
+
+    let job = world.submit(vec![stage("quick", 1, WORK, vec![])]);
+    assert_eq!(world.watch(job, SECOND * 10).state, JobState::Succeeded);
+}
