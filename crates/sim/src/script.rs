@@ -120,7 +120,7 @@ impl World {
         for _ in 0..4 {
             self.pass_until(PATIENCE, |world| !world.is_uploading());
             self.pass(Duration::from_secs(2));
-            self.skip_leader_clock(Duration::from_secs(25 * 3600));
+            self.skip_leader_clock(Duration::from_secs(30 * 24 * 3600));
         }
         self.pass(Duration::from_secs(2));
         for id in self.worker_ids() {
@@ -128,11 +128,9 @@ impl World {
             assert!(leftovers.is_none(), "{id} still has {leftovers:?}");
         }
         assert_eq!(self.durable.object_ids(), [], "objects were not collected");
-        let recipes = self.ask(&Request::ListRecipes { after: None, limit: 1000 });
-        let Ok(Response::Recipes(recipes)) = recipes else { panic!("no recipes: {recipes:?}") };
-        // The cluster's own record and its counters, and one for each worker, recipe and quarantine.
+        // The cluster's own record and its counters, and one for each worker and quarantine.
         let quarantines = usize::from(self.history().has_quarantine);
-        let lasting = 2 + self.workers.len() + recipes.items.len() + quarantines;
+        let lasting = 2 + self.workers.len() + quarantines;
         assert_eq!(self.catalog_records(), lasting, "records were not collected");
     }
 }
