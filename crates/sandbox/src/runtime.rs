@@ -163,11 +163,11 @@ impl RuntimeManifest {
     }
 
     /// Creates `folder` for [`crate::Spec::restored_runtime`]. `write` puts the bytes with a given
-    /// hash into an empty file. Files that were only looked at take no room.
+    /// hash, which the run saw at a given path, into an empty file. Files that were only looked at take no room.
     pub fn restore(
         &self,
         folder: &Path,
-        mut write: impl FnMut(ContentHash, &mut File) -> io::Result<()>,
+        mut write: impl FnMut(&Path, ContentHash, &mut File) -> io::Result<()>,
     ) -> io::Result<()> {
         fs::create_dir(folder).context(format_args!("create {}", folder.display()))?;
         // All folders come first, so that nothing is ever created by way of a link.
@@ -179,14 +179,14 @@ impl RuntimeManifest {
             let needed = if *entry == Entry::Folder { Some(path) } else { path.parent() };
             needed.map_or(Ok(()), |needed| fs::create_dir_all(under(folder, needed)))?;
         }
-        for (path, entry) in &self.entries {
-            let path = under(folder, Path::new(path));
+        for (seen_at, entry) in &self.entries {
+            let (seen_at, path) = (Path::new(seen_at), under(folder, Path::new(seen_at)));
             match entry {
                 Entry::Folder => Ok(()),
                 Entry::Link { target } => symlink(target, &path),
                 Entry::File { attributes, contents } => {
                     File::create_new(&path).and_then(|mut file| {
-                        contents.map_or(Ok(()), |hash| write(hash, &mut file))?;
+                        contents.map_or(Ok(()), |hash| write(seen_at, hash, &mut file))?;
                         attributes.apply(&file)
                     })
                 }

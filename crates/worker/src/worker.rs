@@ -39,12 +39,18 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub(crate) fn new(
-        config: Config,
+        mut config: Config,
         token: Token,
         peer: Peer,
         tmpfs: Arc<Tmpfs>,
         data: Handle,
     ) -> anyhow::Result<Arc<Self>> {
+        let host = regrow_sandbox::probe();
+        let warnings: Vec<_> = host.missing().map(ToString::to_string).collect();
+        warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+        if !host.can_run_tasks() {
+            config.slots = 0;
+        }
         let outbox = Arc::new(Outbox::default());
         let copy_trace = CopyTrace::open(config.trace_file.as_deref())
             .context("cannot open the trace of copies")?;
@@ -56,7 +62,7 @@ impl Worker {
             dir: config.dir.display().to_string(),
             memory: config.memory,
             slots: config.slots,
-            warnings: Vec::new(),
+            warnings,
         };
         Ok(Arc::new(Self {
             info,
@@ -64,7 +70,7 @@ impl Worker {
             room: Room::new(config.memory, tmpfs.clone(), outbox.clone()),
             tmpfs,
             holdings: Holdings::new(outbox, copy_trace),
-            attempts: Attempts::new(&config)?,
+            attempts: Attempts::new(&config, host.can_pin())?,
             fetches: Fetches::new(),
             client: Client::new(config.coordinators.clone(), token.clone()),
             checkpoints: Mutex::default(),

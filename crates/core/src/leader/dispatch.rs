@@ -205,7 +205,11 @@ impl Core {
             output_estimate,
             seed: Seed::from(hash),
             runtime: self.graph[task.stage].task(task.index).and_then(|saved| saved.runtime),
-            limits: program.limits,
+            limits: if self.graph.is_saved(task) {
+                program.limits.loosened()
+            } else {
+                program.limits
+            },
         }
     }
 

@@ -68,6 +68,18 @@ pub struct Limits {
     pub processes: u32,
 }
 
+impl Limits {
+    /// For a rerun. The task has kept within its limits once, and a slower or busier machine must
+    /// not make its files impossible to regrow.
+    pub fn loosened(self) -> Self {
+        Self {
+            time: self.time.saturating_mul(4).saturating_add(Duration::from_secs(60)),
+            heap: self.heap + self.heap,
+            processes: self.processes.saturating_mul(2),
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self { time: Duration::from_secs(3600), heap: ByteCount::gib(4), processes: 256 }

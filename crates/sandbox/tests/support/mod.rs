@@ -96,7 +96,7 @@ pub(crate) fn keep_runtime(exit: &Exit) -> impl Fn(&Path) + use<> {
     let manifest = manifest.unwrap();
     move |folder| {
         manifest
-            .restore(folder, |hash, file| std::io::Write::write_all(file, &store[&hash]))
+            .restore(folder, |_, hash, file| std::io::Write::write_all(file, &store[&hash]))
             .unwrap();
     }
 }

@@ -7,12 +7,12 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use regrow_core::{CHUNK_SIZE, Outcome, Success};
-use regrow_sandbox::{Sandbox, Spec};
+use regrow_core::{CHUNK_SIZE, Content, ContentHash, Outcome, Purpose, Success};
+use regrow_sandbox::{Pins, Refusal, RuntimeUse, Sandbox, Spec};
 
 use super::{
     Attempt, aborted, command,
-    programs::Program,
+    folders::Folder,
     trace::Timings,
     watch::{Claim, Watch},
     workspace::{Outputs, Workspace},
@@ -34,7 +34,11 @@ pub(super) struct Ready {
     pub(super) attempt: Attempt,
     pub(super) claim: Claim,
     pub(super) inputs: Needs,
-    pub(super) program: Option<Arc<Program>>,
+    pub(super) program: Option<Arc<Folder>>,
+    /// For a rerun: what the first run saw of its runtime.
+    pub(super) runtime: Option<Arc<Folder>>,
+    /// What a trial's runs wrote, which its last run must write too.
+    pub(super) tried: Option<Vec<Content>>,
     pub(super) timings: Timings,
 }
 
@@ -42,6 +46,7 @@ pub(super) struct Ready {
 pub(super) struct Run {
     outputs: Outputs,
     run_time: Duration,
+    runtime: RuntimeUse,
 }
 
 impl Slot {
@@ -64,7 +69,6 @@ impl Ready {
 
     /// All that needs a slot. The slot is started if it is `None`, and is left empty for the next.
     pub(super) fn run_in(&mut self, slot: &mut Option<Slot>) -> Result<Run, Outcome> {
-        self.timings.waiting = self.attempt.arrived.elapsed();
         surviving_panics(|| {
             let mut taken = slot.take().map_or_else(|| Slot::start(&self.attempt.worker), Ok)?;
             let run = self.run(&mut taken);
@@ -89,36 +93,94 @@ impl Ready {
     }
 
     fn seal(&mut self, run: Run) -> Result<(Success, Vec<Arc<FileCopy>>), Outcome> {
-        let Run { outputs, run_time } = run;
+        let Run { outputs, run_time, runtime } = run;
+        let copies = self.digest(outputs)?;
+        let outputs = contents(&copies);
+        if let Some(expected) = self.tried.take()
+            && expected != outputs
+        {
+            return Err(Outcome::Refused { why: Refusal::NotRepeatable.to_string() });
+        }
+        let (waited, repeatable) = (self.timings.waiting, self.pins().is_some());
+        let runtime = self.keep_runtime(runtime)?;
+        Ok((Success { outputs, waited, run_time, runtime, repeatable }, copies))
+    }
+
+    fn digest(&mut self, outputs: Outputs) -> Result<Vec<Arc<FileCopy>>, Outcome> {
         self.watch().admit(&outputs)?;
         let hashing = Instant::now();
         let copies = digest(outputs).map_err(aborted)?;
         self.timings.hashing = hashing.elapsed();
-        let outputs = copies.iter().map(|copy| copy.digests.content()).collect();
-        let waited = self.timings.waiting;
-        Ok((Success { outputs, waited, run_time, runtime: None, repeatable: true }, copies))
+        Ok(copies)
     }
 
-    /// Does whatever the attempt's purpose calls for in its slot. As yet that is one run, unpinned,
-    /// for every purpose.
+    fn keep_runtime(&self, seen: RuntimeUse) -> Result<Option<ContentHash>, Outcome> {
+        let Attempt { worker, spec, settled, .. } = &self.attempt;
+        if spec.runtime.is_some() || self.pins().is_none() {
+            return Ok(spec.runtime);
+        }
+        let keep = worker.attempts.runtimes.keep(&worker.client, worker.holdings.cluster(), seen);
+        let kept = worker.data.block_on(settled.run_until_cancelled(keep));
+        kept.unwrap_or_else(|| Err(aborted("it was settled"))).map(Some)
+    }
+
+    /// None for a run whose outputs will have to be durable before they are saved.
+    fn pins(&self) -> Option<Pins> {
+        let Attempt { worker, spec, .. } = &self.attempt;
+        (worker.attempts.can_pin && !spec.recipe.no_lineage).then(|| Pins::new(spec.seed.0))
+    }
+
     fn run(&mut self, slot: &mut Slot) -> Result<Run, Outcome> {
         slot.workspace.link_inputs(&self.attempt.spec.inputs, &self.inputs).map_err(aborted)?;
         let launch = self.launch(&slot.workspace);
+        if let (Purpose::Trial, Some(pins)) = (self.attempt.spec.attempt.purpose, &launch.pins) {
+            self.tried = Some(self.try_recipe(slot, &launch, pins)?);
+        }
         self.run_once(slot, &launch)
+    }
+
+    /// Runs the task with its own pins and with changed ones, and gives what it wrote each time.
+    /// No outputs are kept, so a trial needs no more memory than a run. The run that follows is the
+    /// one that counts, and shows whether the same pins give the same bytes.
+    fn try_recipe(
+        &mut self,
+        slot: &mut Slot,
+        launch: &Spec,
+        pins: &Pins,
+    ) -> Result<Vec<Content>, Outcome> {
+        let mut run = |pins: &Pins| {
+            let mut launch = launch.clone();
+            launch.pins = Some(pins.clone());
+            let written = self.run_once(slot, &launch).and_then(|run| self.digest(run.outputs));
+            slot.workspace.clear_written().map_err(aborted)?;
+            written.map(|copies| contents(&copies))
+        };
+        let first = run(pins)?;
+        let rerun = |pins: &Pins| match run(pins) {
+            Err(Outcome::Failed { .. }) => Ok(None),
+            written => written.map(Some),
+        };
+        match regrow_sandbox::trial(pins, &Some(first.clone()), rerun)? {
+            None => Ok(first),
+            Some(refusal) => Err(Outcome::Refused { why: refusal.to_string() }),
+        }
     }
 
     fn launch(&self, workspace: &Workspace) -> Spec {
         let Workspace { inputs, outputs, scratch, .. } = workspace;
         let mut launch = Spec::new(command::expand(&self.attempt.spec), inputs, outputs, scratch);
         launch.environment = self.attempt.spec.recipe.environment.clone();
-        launch.program = self.program.as_ref().map(|program| program.folder.clone());
+        launch.program = self.program.as_ref().map(|program| program.path.clone());
+        launch.restored_runtime = self.runtime.as_ref().map(|runtime| runtime.path.clone());
+        launch.pins = self.pins();
         launch.runtime = self.attempt.spec.recipe.runtime.iter().map(PathBuf::from).collect();
         launch.limits = self.attempt.spec.limits;
         launch
     }
 
     fn run_once(&mut self, slot: &mut Slot, launch: &Spec) -> Result<Run, Outcome> {
-        let start = self.timings.ran.map_or_else(SystemTime::now, |(start, _)| start);
+        let start = SystemTime::now();
+        self.timings.waiting = self.attempt.arrived.elapsed();
         let task = slot.sandbox.spawn(launch).map_err(|error| match error {
             regrow_sandbox::Error::RuntimeNotAllowed(_) => {
                 Outcome::Failed { why: error.to_string(), stderr: String::new() }
@@ -137,7 +199,7 @@ impl Ready {
             Err(format!("the program {}", exit.status))
         };
         match outputs {
-            Ok(outputs) => Ok(Run { outputs, run_time: exit.run_time }),
+            Ok(outputs) => Ok(Run { outputs, run_time: exit.run_time, runtime: exit.runtime }),
             Err(why) => Err(Outcome::Failed { why, stderr: exit.stderr }),
         }
     }
@@ -155,6 +217,10 @@ impl Ready {
 fn surviving_panics<T>(step: impl FnOnce() -> Result<T, Outcome>) -> Result<T, Outcome> {
     let panicked = |_| aborted("the worker hit a bug; its log has the details");
     catch_unwind(AssertUnwindSafe(step)).map_err(panicked)?
+}
+
+fn contents(copies: &[Arc<FileCopy>]) -> Vec<Content> {
+    copies.iter().map(|copy| copy.digests.content()).collect()
 }
 
 fn digest(outputs: Outputs) -> std::io::Result<Vec<Arc<FileCopy>>> {

@@ -4,7 +4,9 @@
 
 mod command;
 mod execute;
+mod folders;
 mod programs;
+mod runtimes;
 mod slots;
 mod trace;
 mod watch;
@@ -17,12 +19,14 @@ use std::{
 };
 
 use anyhow::Context;
+use futures::{FutureExt, future::OptionFuture};
 use regrow_core::{AttemptResult, Outcome, TaskSpec};
 use tokio_util::sync::CancellationToken;
 
 use self::{
     execute::Ready,
     programs::Programs,
+    runtimes::Runtimes,
     slots::{Slots, Turn},
     trace::{Timings, Trace},
     watch::Claim,
@@ -43,15 +47,20 @@ const WAITING_MAX: usize = 1024;
 pub(crate) struct Attempts {
     slots: Arc<Slots>,
     programs: Programs,
+    runtimes: Runtimes,
+    /// Whether this host has all that the sandbox needs to make a task repeatable.
+    can_pin: bool,
     trace: Option<Trace>,
 }
 
 impl Attempts {
-    pub(crate) fn new(config: &Config) -> anyhow::Result<Self> {
+    pub(crate) fn new(config: &Config, can_pin: bool) -> anyhow::Result<Self> {
         let open = |path| Trace::open(path).with_context(|| format!("cannot open {path:?}"));
         Ok(Self {
             slots: Slots::new(config.slots),
             programs: Programs::new(config.dir.join("programs"))?,
+            runtimes: Runtimes::new(config.dir.join("runtimes"))?,
+            can_pin,
             trace: config.trace_file.as_deref().map(open).transpose()?,
         })
     }
@@ -99,6 +108,12 @@ impl Attempt {
 
     async fn prepare(&self, needs: Needs, ticket: Ticket) -> Result<Ready, Outcome> {
         let Self { worker, spec, .. } = self;
+        if spec.runtime.is_some() && !worker.attempts.can_pin {
+            return Err(aborted(format!(
+                "{} cannot pin tasks, so it reruns none",
+                worker.config.name
+            )));
+        }
         let (memory, inputs_size) = (worker.room.memory, needs.footprint());
         if inputs_size > memory {
             let why = format!("its inputs take {inputs_size}, and the worker has only {memory}");
@@ -111,12 +126,22 @@ impl Attempt {
         let claim = Claim { reservation: for_inputs.split(estimate), estimate, ceiling };
 
         let fetching = Instant::now();
-        let ((), program) = tokio::try_join!(
+        let restore = |manifest| worker.attempts.runtimes.restore(&worker.client, manifest);
+        let ((), program, runtime) = tokio::try_join!(
             needs.fetch(worker, for_inputs),
             worker.attempts.programs.get(&worker.client, &spec.recipe.bundle),
+            OptionFuture::from(spec.runtime.map(restore)).map(Option::transpose),
         )?;
         let timings = Timings { fetching: fetching.elapsed(), ..Timings::default() };
-        Ok(Ready { attempt: self.clone(), claim, inputs: needs, program, timings })
+        Ok(Ready {
+            attempt: self.clone(),
+            claim,
+            inputs: needs,
+            program,
+            runtime,
+            tried: None,
+            timings,
+        })
     }
 
     fn finish(&self, outcome: Outcome, outputs: Vec<Arc<FileCopy>>, timings: Timings) {

@@ -16,7 +16,7 @@ pub(super) struct Timings {
     /// From the arrival of the command to the start of the program. It includes `fetching`.
     pub(super) waiting: Duration,
     pub(super) fetching: Duration,
-    /// From the first start of the program to its last end, if it came to that.
+    /// The start and end of the program's last run, if it came to that. A trial has several.
     pub(super) ran: Option<(SystemTime, SystemTime)>,
     /// As the leader is told it: without pauses and the sandbox's setup.
     pub(super) run_time: Duration,

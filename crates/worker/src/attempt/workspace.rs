@@ -98,11 +98,16 @@ impl Workspace {
     }
 
     pub(super) fn clear(&self) -> io::Result<()> {
-        for folder in [&self.inputs, &self.outputs, &self.scratch] {
-            fs::read_dir(folder)?.try_for_each(|entry| remove(&entry?.path()))?;
-        }
-        Ok(())
+        empty(&self.inputs).and_then(|()| self.clear_written())
     }
+
+    pub(super) fn clear_written(&self) -> io::Result<()> {
+        empty(&self.outputs).and_then(|()| empty(&self.scratch))
+    }
+}
+
+fn empty(folder: &Path) -> io::Result<()> {
+    fs::read_dir(folder)?.try_for_each(|entry| remove(&entry?.path()))
 }
 
 fn inspect(output: &Path) -> io::Result<Result<fs::Metadata, &'static str>> {

@@ -181,6 +181,7 @@ pub(crate) fn ticket(worker: &Session) -> UploadTicket {
 }
 
 /// A task that runs `script` in a shell, reads these files without keeping them, and has one output.
+/// It is not pinned, so its sleeps take real time.
 pub(crate) fn shell(script: &str, inputs: &[&Source]) -> TaskSpec {
     let command = ["sh", "-c", script].map(String::from).to_vec();
     let input = |&source: &&Source| Input { source: source.clone(), keep: false };
@@ -190,7 +191,7 @@ pub(crate) fn shell(script: &str, inputs: &[&Source]) -> TaskSpec {
             task: TaskId { stage: StageId(next_number()), index: 3 },
             purpose: Purpose::First,
         },
-        recipe: Arc::new(Recipe { command, ..Recipe::default() }),
+        recipe: Arc::new(Recipe { command, no_lineage: true, ..Recipe::default() }),
         arguments: Vec::new(),
         tasks: 5,
         inputs: vec![inputs.iter().map(input).collect()],
