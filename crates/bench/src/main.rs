@@ -7,14 +7,17 @@ mod audit;
 mod cluster;
 mod demo;
 mod machine;
+mod metadata;
 mod no_store;
 mod outcome;
 mod pipelines;
 mod pressure;
+mod processes;
 mod ratios;
 mod recovery;
 mod report;
 mod sandbox;
+mod scale;
 mod workload;
 
 use std::process::ExitCode;
@@ -32,6 +35,10 @@ enum Command {
     Recovery(recovery::Arguments),
     /// More live data than memory, bursts, and a shuffle that does not fit and loses a rack
     Pressure(pressure::Arguments),
+    /// The coordinators as they fill with 50 million files: rate, latency, size and failover
+    Metadata(metadata::Arguments),
+    /// Up to a thousand real nodes, which then lose 12% of their workers and their leader
+    Scale(scale::Arguments),
     /// Run a 40-stage pipeline, kill a rack in the middle, and check the result
     Demo,
     #[command(name = no_store::SUBCOMMAND, hide = true)]
@@ -44,6 +51,8 @@ fn main() -> ExitCode {
         Command::Sandbox(arguments) => sandbox::run(&arguments),
         Command::Recovery(arguments) => machine::until_interrupted(recovery::run(arguments)),
         Command::Pressure(arguments) => machine::until_interrupted(pressure::run(arguments)),
+        Command::Metadata(arguments) => machine::until_interrupted(metadata::run(arguments)),
+        Command::Scale(arguments) => machine::until_interrupted(scale::run(arguments)),
         Command::Demo => machine::until_interrupted(demo::run()),
         Command::NoStoreChild => no_store::serve(),
     };

@@ -1,10 +1,12 @@
 //! What benchmarks print: the workload as it turned out, and each run beside the others.
 
+mod figures;
 mod results;
 mod workload;
 
 use comfy_table::{CellAlignment, Table, presets};
 
+pub(crate) use figures::Figures;
 pub(crate) use results::Results;
 pub(crate) use workload::print_workload;
 
