@@ -41,8 +41,14 @@ small file, goes through the buffer. `splice` was the slowest on huge pages.
 
 The last column was a surprise: **how a file was written sets what every later mapping of it costs**, by a
 factor of three, presumably because small appends get small folios even on this mount. We cannot choose how a
-task writes, so outputs are hashed by `read`, which took 850-1,320 µs on such files where a mapping took
-550-1,555. A mapping would win for programs that write 2 MiB at a time; telling which did is still to do.
+task writes, so outputs were at first hashed by `read`, which took 850-1,320 µs on such files where a mapping took
+550-1,555. We meant to find out how each file had been written. There was no need: the cost was the faults, and
+with `MAP_POPULATE` a mapping wins however the file was written. Median µs of CPU to scan 9.3 MiB, two runs:
+
+| written in pieces of | 2 MiB | 64 KiB | 4 KiB |
+|---|---|---|---|
+| `read` | 813 / 784 | 946 / 978 | 1,897 / 1,969 |
+| **populated mapping** | 461 / 454 | 768 / 839 | 1,503 / 1,595 |
 
 The example flatters, since its few files stay in cache. A real worker on the busy machine, fed by a scripted
 leader with tasks that write 10 MiB, spent this much CPU on each task (200 tasks, two runs):

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use regrow_core::{CHUNK_SIZE, Content, ContentHash, Outcome, Purpose, Success};
+use regrow_core::{Content, ContentHash, Outcome, Purpose, Success};
 use regrow_sandbox::{Pins, Refusal, RuntimeUse, Sandbox, Spec};
 
 use super::{
@@ -224,10 +224,9 @@ fn contents(copies: &[Arc<FileCopy>]) -> Vec<Content> {
 }
 
 fn digest(outputs: Outputs) -> std::io::Result<Vec<Arc<FileCopy>>> {
-    let mut chunk = vec![0; outputs.footprint.0.min(CHUNK_SIZE as u64) as usize];
     let seal = |entry| {
-        let mut draft = Draft::adopt(entry)?;
-        let digests = draft.digest(&mut chunk)?;
+        let draft = Draft::adopt(entry)?;
+        let digests = draft.digest()?;
         draft.seal(Arc::new(digests))
     };
     outputs.files.into_iter().map(seal).collect()

@@ -2,15 +2,15 @@
 
 use std::{
     fs::{self, File, Permissions},
-    io::{self, Read},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    io,
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::Path,
     sync::Arc,
 };
 
 use bytes::Bytes;
-use memmap2::Mmap;
-use regrow_core::{ByteCount, CHUNK_SIZE, ChunkDigests, Digest};
+use memmap2::MmapOptions;
+use regrow_core::{ByteCount, ChunkDigests};
 use rustix::fs::FallocateFlags;
 
 use super::{Entry, Tmpfs, allocated};
@@ -38,12 +38,20 @@ impl FileCopy {
     }
 
     pub(crate) fn bytes(&self) -> io::Result<Bytes> {
-        if self.digests.size < MAPPED_SIZE_MIN {
-            return fs::read(self.entry.read_only_path()).map(Bytes::from);
-        }
-        // SAFETY: a copy is never written or truncated.
-        unsafe { Mmap::map(&self.open()?) }.map(Bytes::from_owner)
+        whole(&self.open()?)
     }
+}
+
+/// All of a file that nothing will write or truncate again. Mapping its pages in one go, and not
+/// fault by fault, is what makes this cheaper than reading (journal/memory-tier.md).
+fn whole(file: &File) -> io::Result<Bytes> {
+    let size = file.metadata()?.size();
+    if size < MAPPED_SIZE_MIN.0 {
+        let mut bytes = vec![0; size as usize];
+        return file.read_exact_at(&mut bytes, 0).map(|()| bytes.into());
+    }
+    // SAFETY: the file does not change.
+    unsafe { MmapOptions::new().populate().map(file) }.map(Bytes::from_owner)
 }
 
 /// A file that is still being written or checked. Dropping it leaves nothing.
@@ -69,17 +77,9 @@ impl Draft {
         Ok(Self { entry, file })
     }
 
-    /// Digests an adopted file. It is read and not mapped, since programs that append in small
-    /// writes leave small pages, which are slower to map than to copy.
-    pub(crate) fn digest(&mut self, chunk: &mut [u8]) -> io::Result<ChunkDigests> {
-        let size = self.file.metadata()?.size();
-        let mut chunks = Vec::new();
-        for offset in (0..size).step_by(CHUNK_SIZE) {
-            let chunk = &mut chunk[..(size - offset).min(CHUNK_SIZE as u64) as usize];
-            self.file.read_exact(chunk)?;
-            chunks.push(Digest::of_chunk(chunk));
-        }
-        Ok(ChunkDigests { size: ByteCount(size), chunks })
+    /// Digests an adopted file.
+    pub(crate) fn digest(&self) -> io::Result<ChunkDigests> {
+        Ok(ChunkDigests::of(&whole(&self.file)?))
     }
 
     /// The caller vouches that the draft's bytes have these digests.
