@@ -13,6 +13,7 @@ pub(crate) fn upload(
     worker: Arc<Worker>,
     object: ObjectId,
     files: &[FileRef],
+    compression: Compression,
     outbox: SessionOutbox,
 ) -> impl Future<Output = ()> + use<> {
     let held = |file: &FileRef| {
@@ -20,7 +21,7 @@ pub(crate) fn upload(
     };
     let copies: Result<Vec<_>, _> = files.iter().map(held).collect();
     async move {
-        let result = async { write(&worker, object, copies?).await }.await;
+        let result = async { write(&worker, object, copies?, compression).await }.await;
         let name = &worker.config.name;
         let result = result.map_err(|why| format!("worker {name} cannot upload {object}: {why}"));
         let _ = outbox.send(Report::Uploaded { object, result });
@@ -31,6 +32,7 @@ async fn write(
     worker: &Worker,
     object: ObjectId,
     copies: Vec<Arc<FileCopy>>,
+    compression: Compression,
 ) -> Result<Vec<Checkpoint>, String> {
     let in_memory = |copy: Arc<FileCopy>| {
         let bytes = copy.bytes().map_err(|error| format!("cannot map a copy: {error}"))?;
@@ -38,7 +40,7 @@ async fn write(
     };
     let files = copies.into_iter().map(in_memory).collect::<Result<_, String>>()?;
     let (_, checkpoints) = worker.checkpoints().map_err(|error| error.message)?;
-    checkpoints.write(object, files, Compression::WhenItPays).await.map_err(|error| error.message)
+    checkpoints.write(object, files, compression).await.map_err(|error| error.message)
 }
 
 pub(crate) async fn delete(worker: Arc<Worker>, objects: Vec<ObjectId>) {

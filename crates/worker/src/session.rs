@@ -190,8 +190,9 @@ impl Sessions {
                 worker.attempts.withdraw_settled();
             }
             Command::Drop(files) => worker.holdings.drop_copies(&files),
-            Command::Upload { object, files } => {
-                let upload = checkpoint::upload(worker.clone(), object, &files, outbox.clone());
+            Command::Upload { object, files, compression } => {
+                let upload =
+                    checkpoint::upload(worker.clone(), object, &files, compression, outbox.clone());
                 errands.spawn_on(upload, data);
             }
             Command::Fetch(source) => {

@@ -184,7 +184,7 @@ impl StandIn {
                 let dropped = files.iter().filter(|file| self.copies.remove(&file.id)).count();
                 self.observed.copies.fetch_sub(dropped as u64, Relaxed);
             }
-            Command::Upload { object, files } => self.storage.upload(object, files, outbox),
+            Command::Upload { object, files, .. } => self.storage.upload(object, files, outbox),
             Command::DeleteObjects(objects) => self.storage.delete(&objects),
             Command::ListObjects => drop(tokio::spawn(self.storage.clone().list(outbox.clone()))),
             _ => {}

@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 
 use super::{Core, Timer, results::outputs_of};
 use crate::{
-    ByteCount, ByteRate, Checkpoint, Command, Fact, FileId, FileRef, JobId, Moment, ObjectId,
-    SessionId, Settings, TaskId, catalog::keys,
+    ByteCount, ByteRate, Checkpoint, Command, Compression, Fact, FileId, FileRef, JobId, Moment,
+    ObjectId, SessionId, Settings, TaskId, catalog::keys,
 };
 
 /// The next uploads start when those under way have less than this left, so that the link neither
@@ -157,9 +157,21 @@ impl Core {
         self.link.measure(self.now, ByteCount::ZERO);
         self.link.bytes_in_flight += upload.bytes();
         self.link.urgent_bytes_in_flight += upload.urgent_bytes();
-        self.command(upload.session, Command::Upload { object, files: upload.files.clone() });
+        let (files, compression) = (upload.files.clone(), self.compression());
+        self.command(upload.session, Command::Upload { object, files, compression });
         self.link.uploads.insert(object, upload);
         object
+    }
+
+    /// Compression trades CPU for the link, and only the leader sees which of them jobs are short of.
+    fn compression(&self) -> Compression {
+        let is_link_short = !self.checkpointer.jobs_held.is_empty() || self.is_link_overloaded();
+        let is_cpu_short = self.runs.attempts.len() as u64 >= self.workers.slots;
+        match (is_link_short, is_cpu_short) {
+            (true, false) => Compression::LinkIsShort,
+            (false, true) => Compression::Never,
+            _ => Compression::WhenItPays,
+        }
     }
 
     pub(super) fn on_uploaded(

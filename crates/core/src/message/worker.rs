@@ -10,8 +10,8 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, ByteCount, Checkpoint, ClusterId, Content, ContentHash, Epoch, FileRef, Incarnation,
-    Limits, ObjectId, Peer, Recipe, Seed, Source, TaskId,
+    AttemptId, ByteCount, Checkpoint, ClusterId, Compression, Content, ContentHash, Epoch, FileRef,
+    Incarnation, Limits, ObjectId, Peer, Recipe, Seed, Source, TaskId,
 };
 
 /// What a worker says of itself.
@@ -97,7 +97,7 @@ pub enum Command {
     /// drops any of it, so this command crossed that result, and the leader will count the copy.
     Drop(Vec<FileRef>),
     /// Write these copies to durable storage as one object.
-    Upload { object: ObjectId, files: Vec<FileRef> },
+    Upload { object: ObjectId, files: Vec<FileRef>, compression: Compression },
     /// Get a copy of this file and keep it.
     Fetch(Source),
     /// Delete these objects from durable storage. A failure is not reported: a listing finds them.

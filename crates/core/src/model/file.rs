@@ -34,6 +34,18 @@ pub struct Checkpoint {
     pub length: ByteCount,
 }
 
+/// Whether to compress a checkpoint. Chunks that do not shrink are never compressed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Compression {
+    /// Compress when the link has been seen to be slow enough to repay the CPU.
+    #[default]
+    WhenItPays,
+    /// The link is short: compress whatever shrinks.
+    LinkIsShort,
+    /// The CPU is short.
+    Never,
+}
+
 /// How to reach a worker's data port.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {

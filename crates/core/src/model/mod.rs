@@ -13,7 +13,7 @@ mod units;
 
 pub use digest::{CHUNK_SIZE, ChunkDigests, ContentHash, Digest, Digester};
 pub use error::{Error, ErrorKind, Result};
-pub use file::{Checkpoint, Content, FileRef, Peer, Source};
+pub use file::{Checkpoint, Compression, Content, FileRef, Peer, Source};
 pub use ids::{
     AttemptId, ClusterId, Epoch, FileId, Incarnation, JobId, ObjectId, RequestToken, Seed, StageId,
     TaskId,

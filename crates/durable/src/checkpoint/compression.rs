@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use regrow_core::{ByteCount, ByteRate};
+use regrow_core::{ByteCount, ByteRate, Compression};
 
 /// A sample of this length from the middle of each chunk speaks for the chunk.
 const SAMPLE_LENGTH: usize = 4 << 10;
@@ -11,18 +11,6 @@ const SAMPLE_LENGTH: usize = 4 << 10;
 const SAVING_MIN_ONE_IN: usize = 10;
 /// The CPU is the jobs' too, so a second of it has to save this many seconds of the link.
 const LINK_SECONDS_PER_CPU_SECOND: u32 = 2;
-
-/// Whether to compress. Chunks that do not shrink are never compressed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Compression {
-    /// Compress when the link has been seen to be slow enough to repay the CPU.
-    #[default]
-    WhenItPays,
-    /// The link is short: compress whatever shrinks.
-    LinkIsShort,
-    /// The CPU is short.
-    Never,
-}
 
 /// A [`Compression`], together with what is known of the link just now.
 #[derive(Clone, Copy)]

@@ -20,9 +20,9 @@ use regrow_core::{ByteRate, Checkpoint, ClusterId, Content, Error, ObjectId, Res
 use regrow_proto::Token;
 
 use self::link::{Cause, Link};
-pub use self::{
-    compression::Compression, pack::MemoryFile, reader::CheckpointReader, stream::StreamWriter,
-};
+pub use regrow_core::Compression;
+
+pub use self::{pack::MemoryFile, reader::CheckpointReader, stream::StreamWriter};
 use crate::Target;
 
 /// The most keys that S3 lists or deletes in one request.

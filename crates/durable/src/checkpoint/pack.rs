@@ -6,8 +6,8 @@ use bytes::Bytes;
 use regrow_core::{CHUNK_SIZE, Checkpoint, ChunkDigests, ObjectId};
 
 use super::{
-    Checkpoints,
-    compression::{Compression, Compressor},
+    Checkpoints, Compression,
+    compression::Compressor,
     format::Encoder,
     link::Cause,
     object::{ObjectWriter, PARTS_MAX, Parts},

@@ -6,8 +6,8 @@ use bytes::{Bytes, BytesMut};
 use regrow_core::{CHUNK_SIZE, Checkpoint, ChunkDigests, Content, ObjectId, Result};
 
 use super::{
-    Checkpoints,
-    compression::{Compression, Compressor},
+    Checkpoints, Compression,
+    compression::Compressor,
     format::Encoder,
     link::Cause,
     object::{ObjectWriter, Parts},

@@ -143,7 +143,7 @@ impl World {
             Command::Run(spec) => self.begin_attempt(id, spec),
             Command::Settle(attempts) => attempts.into_iter().for_each(|a| self.settle(id, a)),
             Command::Drop(files) => files.iter().for_each(|file| self[id].memory.drop_copy(file)),
-            Command::Upload { object, files } => self.upload(id, object, files),
+            Command::Upload { object, files, .. } => self.upload(id, object, files),
             Command::Fetch(source) => self.order(id, session, source),
             Command::DeleteObjects(objects) => self.delete_objects(objects),
             Command::ListObjects => self.list_objects(id),

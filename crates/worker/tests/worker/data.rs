@@ -140,7 +140,7 @@ async fn copies_are_uploaded_fetched_back_and_deleted_on_command() {
     let mut worker = rig.worker(32).await;
     let sources = [worker.make(&zeros(3)).await, worker.make(&shell(": > {out}", &[])).await];
     let (object, files) = (object(), sources.iter().map(|source| source.file).collect::<Vec<_>>());
-    let upload = Command::Upload { object, files: files.clone() };
+    let upload = Command::Upload { object, files: files.clone(), compression: Default::default() };
     let uploaded = |report: &Report| match report {
         Report::Uploaded { result, .. } => Some(result.clone()),
         _ => None,
