@@ -57,7 +57,7 @@ async fn a_copy_that_was_damaged_in_memory_is_not_checkpointed() {
     let written = durable.checkpoints().write(object(1), files, Compression::Never).await;
     assert_retryable_and_named(written.unwrap_err());
     assert!(durable.objects_on_disk().is_empty());
-    durable.wait_until_staged(|count| count == 0).await;
+    durable.wait_until_staged(|sizes| sizes.is_empty()).await;
 }
 
 #[tokio::test]
@@ -66,14 +66,14 @@ async fn a_stream_that_is_dropped_or_not_as_declared_leaves_nothing() {
     for declared in [None, Some(file(noise(5)).digests.content())] {
         let mut writer = durable.checkpoints().stream(object(1), Compression::Never);
         writer.write(noise(20 << 20)).await.unwrap();
-        durable.wait_until_staged(|count| count > 0).await;
+        durable.wait_until_staged(|sizes| !sizes.is_empty()).await;
         match declared {
             None => drop(writer),
             Some(declared) => {
                 assert_retryable_and_named(writer.finish(declared).await.unwrap_err())
             }
         }
-        durable.wait_until_staged(|count| count == 0).await;
+        durable.wait_until_staged(|sizes| sizes.is_empty()).await;
         assert!(durable.objects_on_disk().is_empty());
     }
 }
@@ -131,8 +131,8 @@ async fn a_cancelled_write_stops_using_the_link_and_leaves_nothing() {
     let (checkpoints, files) = (durable.checkpoints(), vec![file(noise(15 << 20))]);
     tokio::select! {
         _ = checkpoints.write(object(1), files, Compression::Never) => panic!("it ended too soon"),
-        () = durable.wait_until_staged(|count| count == 1) => {}
+        () = durable.wait_until_staged(|sizes| sizes.len() == 1) => {}
     }
-    durable.wait_until_staged(|count| count == 0).await;
+    durable.wait_until_staged(|sizes| sizes.is_empty()).await;
     assert!(durable.objects_on_disk().is_empty());
 }

@@ -83,9 +83,12 @@ impl Durable {
         entries(&self.config.dir.join("buckets/regrow"))
     }
 
-    pub(crate) async fn wait_until_staged(&self, wanted: impl Fn(usize) -> bool) {
+    /// Waits until the sizes of the unfinished writes are as wanted.
+    pub(crate) async fn wait_until_staged(&self, wanted: impl Fn(&[u64]) -> bool) {
         for _ in 0..600 {
-            if wanted(entries(&self.config.dir.join("staging")).len()) {
+            let staged = entries(&self.config.dir.join("staging"));
+            let size = |path: &PathBuf| path.metadata().map_or(0, |metadata| metadata.len());
+            if wanted(&staged.iter().map(size).collect::<Vec<_>>()) {
                 return;
             }
             tokio::time::sleep(Duration::from_millis(50)).await;

@@ -67,7 +67,7 @@ async fn an_object_in_parts_is_read_replaced_and_deleted_like_any_other() {
     s3.delete(&key).await.unwrap();
     assert!(matches!(get(&s3, &key).await, Err(Error::NotFound { .. })));
     assert!(durable.objects_on_disk().is_empty());
-    durable.wait_until_staged(|count| count == 0).await;
+    durable.wait_until_staged(|sizes| sizes.is_empty()).await;
 }
 
 #[tokio::test]
@@ -93,18 +93,22 @@ async fn a_listing_groups_and_pages_its_keys() {
 
 #[tokio::test]
 async fn a_write_that_is_cut_off_is_never_visible_and_leaves_nothing() {
-    let durable = Durable::start(ByteRate(1_000_000)).await;
-    let (s3, key) = (durable.s3().build().unwrap(), Path::from("key"));
-    let writer = durable.s3().build().unwrap();
-    // Aborting the task would cut nothing off, since hyper goes on sending a buffer that it has
-    // been given. Ending the writer's runtime closes its socket, as its death would.
-    let process = tokio::runtime::Runtime::new().unwrap();
-    process.spawn(async move { writer.put(&"key".into(), noise(60 << 20).into()).await });
-    durable.wait_until_staged(|count| count == 1).await;
-    assert!(matches!(s3.head(&key).await, Err(Error::NotFound { .. })));
-    process.shutdown_background();
-    durable.wait_until_staged(|count| count == 0).await;
-    assert!(durable.objects_on_disk().is_empty());
+    // A signed payload's hash would give a short body away. An unsigned one has only its length.
+    for is_unsigned in [false, true] {
+        let durable = Durable::start(ByteRate(1_000_000)).await;
+        let (s3, key) = (durable.s3().build().unwrap(), Path::from("key"));
+        let writer = durable.s3().with_unsigned_payload(is_unsigned).build().unwrap();
+        // Aborting the task would cut nothing off, since hyper goes on sending a buffer that it has
+        // been given. Ending the writer's runtime closes its socket, as its death would.
+        let process = tokio::runtime::Runtime::new().unwrap();
+        process.spawn(async move { writer.put(&"key".into(), noise(60 << 20).into()).await });
+        durable.wait_until_staged(|sizes| matches!(sizes, [1..])).await;
+        assert!(matches!(s3.head(&key).await, Err(Error::NotFound { .. })));
+        process.shutdown_background();
+        durable.wait_until_staged(|sizes| sizes.is_empty()).await;
+        assert!(matches!(s3.head(&key).await, Err(Error::NotFound { .. })));
+        assert!(durable.objects_on_disk().is_empty());
+    }
 }
 
 #[tokio::test]
