@@ -5,12 +5,15 @@
 //! machine, a [`testbed`] runs it and [`faults`] break it.
 //!
 //! This crate knows the store's documents, its client API, its configuration files and its trace
-//! files. It must not know how the store works.
+//! files. It must not know how the store works, except in [`planted`], which checks the
+//! checker, and in [`fuzz`], which calls the parsers and the core directly.
 
 pub mod blob;
 pub mod clients;
 pub mod faults;
+pub mod fuzz;
 pub mod history;
 pub mod plan;
+pub mod planted;
 pub mod testbed;
 pub mod verify;

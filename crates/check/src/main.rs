@@ -7,6 +7,8 @@ use clap::Parser;
 use regrow_check::{
     clients::{self, Load, Place},
     faults::Run,
+    fuzz::Fuzz,
+    planted::Planted,
     testbed,
     verify::{self, Verdict},
 };
@@ -16,6 +18,10 @@ use regrow_check::{
 enum Command {
     /// Start a cluster, load it, break it, and check all that its clients saw
     Faults(Run),
+    /// Show that the check can fail: run it on copies of the store with one bug planted in each
+    Planted(Planted),
+    /// Feed hostile input to everything that parses outside bytes
+    Fuzz(Fuzz),
     /// Put one client's load on any cluster, and record it in a history
     Record(Load),
     /// Once the faults and the clients have ended: wait for a history's jobs and read all its files
@@ -44,6 +50,8 @@ fn main() -> Result<ExitCode> {
             let outcome = runtime.block_on(run.run())?;
             conclude(&outcome.verdict, &outcome)?
         }
+        Command::Planted(planted) => planted.run()?,
+        Command::Fuzz(fuzz) => fuzz.run(&runtime)?,
         Command::Record(load) => runtime.block_on(load.run()).map(|()| true)?,
         Command::Settle { place, name } => runtime.block_on(clients::settle(&place, &name))?,
         Command::Verify { history } => {

@@ -1,5 +1,6 @@
 //! A whole run on one machine: start a testbed, load it, break it, let it recover, and verify.
 
+mod drills;
 mod inject;
 mod schedule;
 
@@ -56,6 +57,8 @@ pub struct Outcome {
     /// From the last fault until every job had ended and every file had been read.
     recovery_s: u64,
     peak_memory_over_limit: f64,
+    /// Drills that could not bring about the situation that they test.
+    drills_inconclusive: u32,
     /// What its history showed.
     #[serde(flatten)]
     pub verdict: Verdict,
@@ -83,6 +86,7 @@ impl Run {
         let testbed =
             Testbed::start(&binary, dir, self.workers.into(), self.clients.into()).await?;
         let memory = MemoryWatch::start(&testbed.role(Role::Worker));
+        let drills_inconclusive = drills::run(&testbed, seed).await?;
         start_clients(&testbed, seed)?;
         let is_alive = self.break_things(&testbed, seed).await?;
         Host::kill(&testbed.role(Role::Client))?;
@@ -107,7 +111,14 @@ impl Run {
         testbed.hosts.iter().try_for_each(Host::report_panics)?;
         let verdict = verify(&testbed.place.history)?;
         let duration_s = self.duration.as_secs();
-        Ok(Outcome { seed, duration_s, recovery_s, peak_memory_over_limit, verdict })
+        Ok(Outcome {
+            seed,
+            duration_s,
+            recovery_s,
+            peak_memory_over_limit,
+            drills_inconclusive,
+            verdict,
+        })
     }
 
     /// Says whether the nodes came back each time that they had to.

@@ -111,10 +111,13 @@ impl Kind {
 }
 
 /// Rounds without end. Faults are dealt from a shuffled deck, so a short run meets many sorts and a
-/// long one meets each as often as any other.
+/// long one meets each as often as any other. Every run starts with rule 9's worst case.
 pub(super) fn rounds(mut random: SmallRng) -> impl Iterator<Item = Round> {
     let mut deck = Vec::new();
-    std::iter::repeat_with(move || {
+    let second = Duration::from_secs(1);
+    let fault = Fault { kind: Kind::OldDiskMajority, delay: Duration::ZERO, duration: second };
+    let first = Round { faults: vec![fault], calm: second * 3 };
+    std::iter::once(first).chain(std::iter::repeat_with(move || {
         let mut faults: Vec<Fault> = Vec::new();
         for _ in 0..*[1, 2, 2, 3].choose(&mut random).unwrap_or(&1) {
             if deck.is_empty() {
@@ -133,7 +136,7 @@ pub(super) fn rounds(mut random: SmallRng) -> impl Iterator<Item = Round> {
             });
         }
         Round { faults, calm: Duration::from_millis(random.random_range(500..5000)) }
-    })
+    }))
 }
 
 #[cfg(test)]

@@ -100,8 +100,9 @@ impl Verdict {
             by_promise.entry(violation.promise).or_default().push(&violation.what);
         }
         for (promise, cases) in by_promise {
-            println!("broken: {promise:?}, {} times", cases.len());
-            cases.iter().take(SHOWN_PER_PROMISE).for_each(|what| println!("  {what}"));
+            for what in cases.iter().take(SHOWN_PER_PROMISE) {
+                println!("VIOLATION {promise:?}: {what} (one of {})", cases.len());
+            }
         }
     }
 }

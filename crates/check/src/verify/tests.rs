@@ -1,1 +1,166 @@
+//! Short histories that the checker must accept, and ones that it must not.
 
+use std::time::Duration;
+
+use regrow_core::{ByteRate, ErrorKind, FileId, StageId};
+
+use super::*;
+use crate::{
+    blob::{Blob, content_of},
+    history::Time,
+    plan::{Plan, Stage},
+};
+
+const PATH: &str = "/b/names/g/0";
+const A: Blob = Blob { seed: 1, size: 20 };
+const B: Blob = Blob { seed: 2, size: 20 };
+
+/// The promises broken by calls that each last from one time to another.
+fn broken(calls: Vec<(Time, Time, Call, Answer)>) -> Vec<Promise> {
+    let operation =
+        |(sent, returned, call, answer)| Operation { call, sent, answer: Some(answer), returned };
+    let operations = calls.into_iter().map(operation).collect();
+    let history = History { operations, notes: vec![Line::Settled] };
+    judge(&history, &settings()).violations.iter().map(|violation| violation.promise).collect()
+}
+
+fn settings() -> Settings {
+    let budget = Duration::from_micros(100);
+    Settings { budget, budget_slots: 2, durable_rate: ByteRate(1), worker_timeout: budget }
+}
+
+fn put(blob: Blob) -> Call {
+    Call::Put { path: PATH.into(), blob }
+}
+
+fn stat(path: &str) -> Call {
+    Call::Stat { path: path.into() }
+}
+
+fn file(blob: Blob) -> Answer {
+    let id = FileId { stage: StageId(blob.seed), task: 0, output: 0 };
+    Answer::File { id, content: blob.content(), durable: true, exposure_us: 0 }
+}
+
+fn error(kind: ErrorKind) -> Answer {
+    Answer::Error(kind.because("because"))
+}
+
+/// A job of one task with two outputs.
+fn job() -> (Call, [(String, Blob); 2]) {
+    let stages = vec![Stage { outputs: 2, ..Stage::plain(1, 1, 100) }];
+    let plan = Plan { folder: "/b/jobs/j".into(), source: String::new(), inputs: vec![], stages };
+    let outputs =
+        [0, 1].map(|at| (plan.outputs()[at].path.clone(), plan.outputs()[at].blob.unwrap()));
+    (Call::Submit(Box::new(plan)), outputs)
+}
+
+#[test]
+fn a_write_may_be_missed_while_it_is_under_way_but_not_after() {
+    let missed_at =
+        |at| vec![(0, 10, put(A), file(A)), (at, 20, stat(PATH), error(ErrorKind::NotFound))];
+    assert_eq!(broken(missed_at(5)), []);
+    assert_eq!(broken(missed_at(11)), [Promise::Linearizable]);
+}
+
+#[test]
+fn a_write_that_got_no_answer_may_happen_late_or_never_but_not_twice() {
+    let mut calls = vec![
+        (0, 1, put(A), error(ErrorKind::TryAgain)),
+        (0, 1, put(B), error(ErrorKind::TryAgain)),
+        (2, 3, stat(PATH), error(ErrorKind::NotFound)),
+        (4, 5, stat(PATH), file(A)),
+        (6, 7, Call::Remove { path: PATH.into() }, Answer::Done),
+    ];
+    assert_eq!(broken(calls.clone()), []);
+    calls.push((8, 9, stat(PATH), file(A)));
+    assert_eq!(broken(calls), [Promise::Linearizable]);
+}
+
+#[test]
+fn two_writes_to_one_path_cannot_both_be_accepted() {
+    assert_eq!(
+        broken(vec![(0, 5, put(A), file(A)), (0, 5, put(B), file(B))]),
+        [Promise::Linearizable]
+    );
+}
+
+#[test]
+fn a_read_gives_the_exact_range_or_a_retryable_error() {
+    let read = |answer| {
+        let read =
+            Call::Read { path: PATH.into(), opened: A.content(), range: 3..9, is_remote: true };
+        broken(vec![(0, 1, put(A), file(A)), (2, 3, read, answer)])
+    };
+    assert_eq!(read(Answer::Bytes(content_of(&A.bytes()[3..9]))), []);
+    assert_eq!(read(error(ErrorKind::TryAgain)), []);
+    assert_eq!(read(Answer::Bytes(content_of(&A.bytes()[3..8]))), [Promise::ExactBytes]);
+    assert_eq!(read(Answer::Bytes(content_of(&B.bytes()[3..9]))), [Promise::ExactBytes]);
+    assert_eq!(read(error(ErrorKind::Failed)), [Promise::RetryableErrors]);
+    assert_eq!(read(error(ErrorKind::NotFound)), [Promise::Linearizable]);
+}
+
+#[test]
+fn a_task_shows_all_its_outputs_or_none() {
+    let (submit, [(first, blob), (second, _)]) = job();
+    let after = |mut calls: Vec<_>| {
+        calls.push((0, 1, submit.clone(), Answer::Job(JobState::Running)));
+        broken(calls)
+    };
+    let list = Call::List { prefix: "/b/jobs/j/".into() };
+    assert_eq!(after(vec![(2, 3, list.clone(), Answer::Entries(vec![]))]), []);
+    let half = Answer::Entries(vec![(first.clone(), blob.size)]);
+    assert_eq!(after(vec![(2, 3, list, half)]), [Promise::AllOrNone]);
+    let missing = (4, 5, stat(&second), error(ErrorKind::NotFound));
+    assert_eq!(after(vec![(2, 3, stat(&first), file(blob)), missing]), [Promise::NothingLost]);
+    assert_eq!(after(vec![(2, 3, stat(&first), file(A))]), [Promise::ExactBytes]);
+}
+
+#[test]
+fn a_finished_jobs_files_are_there_until_they_are_removed_and_not_after() {
+    let (submit, [(path, blob), _]) = job();
+    let seen = |at, answer| {
+        broken(vec![
+            (0, 1, submit.clone(), Answer::Job(JobState::Succeeded)),
+            (10, 20, Call::RemovePrefix { prefix: "/b/jobs/j/".into() }, Answer::Removed(2)),
+            (at, at + 1, stat(&path), answer),
+        ])
+    };
+    assert_eq!(seen(5, error(ErrorKind::NotFound)), [Promise::NothingLost]);
+    assert_eq!(seen(15, error(ErrorKind::NotFound)), []);
+    assert_eq!(seen(15, file(blob)), []);
+    assert_eq!(seen(25, file(blob)), [Promise::Linearizable]);
+}
+
+#[test]
+fn a_history_that_was_never_read_back_does_not_pass() {
+    let verdict = judge(&History::default(), &settings());
+    assert_eq!(verdict.violations[0].promise, Promise::Recovers);
+}
+
+#[test]
+fn the_audit_adds_up_a_chain_as_far_as_a_durable_file() {
+    let worst = |between: &str| {
+        let dir = tempfile::tempdir().unwrap();
+        let ran = |stage: u32| {
+            let input = stage - 1;
+            format!(
+                r#"{{"attempt":"1-{stage}","inputs":["{input}.0.0"],"output_sizes":[1],"run_us":60}}"#
+            )
+        };
+        let saved = |stage: u32| {
+            let (attempt, task) = (format!("1-{stage}").parse().unwrap(), StageId(stage.into()));
+            let task = regrow_core::TaskId { stage: task, index: 0 };
+            let fact = regrow_core::Fact::Saved { task, attempt, held: Duration::ZERO };
+            serde_json::to_string(&fact).unwrap()
+        };
+        std::fs::write(dir.path().join("worker.trace"), [ran(1), ran(2)].join("\n")).unwrap();
+        let facts = [saved(1), between.into(), saved(2)].join("\n");
+        std::fs::write(dir.path().join("leader.trace"), facts).unwrap();
+        let mut violations = Vec::new();
+        budget::audit(dir.path(), &settings(), &mut violations).unwrap();
+        violations.len()
+    };
+    assert_eq!(worst(r#"{"fact":"durable","file":{"stage":1,"task":0,"output":0}}"#), 0);
+    assert_eq!(worst(r#"{"fact":"durable","file":{"stage":9,"task":0,"output":0}}"#), 1);
+}

@@ -1,0 +1,224 @@
+//! Situations that random faults would seldom bring about, each played once on the quiet cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::{SeedableRng, rngs::SmallRng};
+use regrow_core::{ErrorKind, FileInfo, FilePath, Recipe, RecipeState, Request, RequestToken};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    blob::{Blob, content_of},
+    clients::{RECOVERY_LIMIT, insist, upload_operator},
+    fuzz,
+    history::{Promise, Violation},
+    plan::{Plan, Stage},
+    testbed::{Host, MEMORY, Role, Testbed},
+};
+
+/// How long a drill waits for something that may rightly not happen.
+const GLANCE: Duration = Duration::from_secs(10);
+const TRIES_MAX: u32 = 3;
+
+struct Drills<'a> {
+    testbed: &'a Testbed,
+    operator: Recipe,
+}
+
+/// Gives the number of drills that were inconclusive.
+pub(super) async fn run(testbed: &Testbed, seed: u64) -> Result<u32> {
+    let drills = Drills { testbed, operator: upload_operator(&testbed.client).await? };
+    drills.hostile_bytes(seed).await?;
+    drills.change_without_majority().await?;
+    drills.refusal().await?;
+    let mut tries = 0;
+    while tries < TRIES_MAX && !drills.quarantine(tries).await? {
+        tries += 1;
+    }
+    patiently(|| testbed.client.remove_prefix("/drill/")).await?;
+    Ok(u32::from(tries == TRIES_MAX))
+}
+
+async fn patiently<T, Work>(work: impl Fn() -> Work) -> regrow_core::Result<T>
+where
+    Work: Future<Output = regrow_core::Result<T>>,
+{
+    insist(Instant::now() + RECOVERY_LIMIT, work).await
+}
+
+fn job(name: &str, stage: Stage) -> Plan {
+    let (folder, source) = (format!("/drill/{name}"), "/drill/input".to_owned());
+    Plan { folder, source, inputs: Vec::new(), stages: vec![stage] }
+}
+
+impl Drills<'_> {
+    fn report(&self, violation: Violation) {
+        self.testbed.recorder.report(violation);
+    }
+
+    /// The operator as a recipe that the cluster has not met.
+    fn new_recipe(&self, name: &str) -> Recipe {
+        let environment = [("DRILL".to_owned(), name.to_owned())].into();
+        Recipe { environment, ..self.operator.clone() }
+    }
+
+    /// Runs a job, and gives up on it after `limit`.
+    async fn run_job(
+        &self,
+        plan: &Plan,
+        recipe: &Recipe,
+        limit: Duration,
+    ) -> Result<Option<ErrorKind>> {
+        let client = &self.testbed.client;
+        let job = client.submit(plan.spec(recipe)).await?.id;
+        let Ok(ended) = timeout(limit, patiently(|| client.wait_job(job))).await else {
+            patiently(|| client.cancel_job(job)).await?;
+            return Ok(Some(ErrorKind::TryAgain));
+        };
+        Ok(regrow_client::JobError::check(ended?).err().map(|failure| failure.error.kind))
+    }
+
+    /// Every node's port gets garbage. One that dies of it is reported like any other crash.
+    async fn hostile_bytes(&self, seed: u64) -> Result<()> {
+        let (client, path) = (&self.testbed.client, "/drill/input".parse()?);
+        client.put_bytes(&Blob { seed, size: 300 << 10 }.bytes(), &path).await?;
+        let token = regrow_client::Config::read(&self.testbed.place.config)?.token()?;
+        let open = || client.call(Request::Open { path: path.clone(), wait: GLANCE });
+        let regrow_core::Response::Located(located) = patiently(open).await? else {
+            anyhow::bail!("{path} cannot be located");
+        };
+        let nodes = self.testbed.hosts.iter().filter(|host| host.role != Role::Client);
+        let attack = |(host, number): (&Host, u64)| {
+            let random = SmallRng::seed_from_u64(seed ^ number << 32);
+            fuzz::attack_port(host.address(), &token, &located.source, random)
+        };
+        futures::future::join_all(nodes.zip(0..).map(attack)).await;
+        self.testbed.hosts.iter().try_for_each(Host::start)
+    }
+
+    /// Rule 8. A leader that can reach no other coordinator is asked for a change, and then dies.
+    async fn change_without_majority(&self) -> Result<()> {
+        let (client, path): (_, FilePath) = (&self.testbed.client, "/drill/doomed".parse()?);
+        client.put_bytes(b"doomed", &path).await?;
+        let leader = self.testbed.leader().await;
+        let cut =
+            self.testbed.network.lose(&[leader], &self.testbed.role(Role::Coordinator), 100)?;
+        let request = Request::Remove { token: RequestToken(rand::random()), path: path.clone() };
+        let answer = timeout(Duration::from_secs(1), client.ask(&request)).await;
+        Host::kill(&[leader])?;
+        drop(cut);
+        // It stays down until another leads, or its own log would bring the change back.
+        let seen = timeout(GLANCE, client.stat(&path)).await;
+        if let (Ok(Ok(Ok(_))), Ok(Ok(_))) = (answer, seen) {
+            let what = format!("a leader without a majority removed {path}, and now it is back");
+            self.report(Promise::Linearizable.broken(what));
+        }
+        leader.start()?;
+        Ok(self.testbed.await_nodes().await?)
+    }
+
+    /// A recipe that gives other bytes each time must be refused, and must leave no file.
+    async fn refusal(&self) -> Result<()> {
+        let plan = job("refused", Stage { is_wild: true, ..Stage::plain(0, 2, 1 << 10) });
+        let failure = self.run_job(&plan, &self.new_recipe("refusal"), RECOVERY_LIMIT).await?;
+        let left = patiently(|| self.testbed.client.list_page(&plan.folder, None, 10)).await?.items;
+        if failure != Some(ErrorKind::Refused) || !left.is_empty() {
+            let what = format!("a job that uses RDRAND ended with {failure:?}, and left {left:?}");
+            self.report(Promise::Refusal.broken(what));
+        }
+        Ok(())
+    }
+
+    /// Rules 5 and 6. A recipe passes its trial and then turns wild, while nothing can be made
+    /// durable. Says whether that could be brought about.
+    async fn quarantine(&self, number: u32) -> Result<bool> {
+        let (client, name) = (&self.testbed.client, format!("quarantine-{number}"));
+        let (recipe, durable) = (self.new_recipe(&name), self.testbed.role(Role::Durable)[0]);
+        let workers = self.testbed.role(Role::Worker).len() as u32;
+        for (recipe, name) in [(&self.operator, "ballast"), (&recipe, "tame")] {
+            let trial = job(&format!("{name}-{number}"), Stage::plain(0, workers * 3, 1 << 10));
+            if let Some(kind) = self.run_job(&trial, recipe, RECOVERY_LIMIT).await? {
+                self.report(Promise::JobsSucceed.broken(format!("{}: {kind:?}", trial.folder)));
+            }
+        }
+        durable.set_disk_full(true)?;
+        let survivors = self.lose_a_wild_file(&name, &recipe).await?;
+        let ballast_count =
+            if survivors.is_empty() { 0 } else { MEMORY.0 * u64::from(workers) / (2 << 20) };
+        let deadline = Instant::now() + GLANCE * 2;
+        for count in (0..ballast_count).step_by(3).take_while(|_| Instant::now() < deadline) {
+            let ballast = job(&format!("{name}-{count}"), Stage::plain(count, 3, 4 << 20));
+            self.run_job(&ballast, &self.operator, GLANCE / 10).await?;
+        }
+        let ballast = format!("/drill/{name}-");
+        patiently(|| client.remove_prefix(&ballast)).await?;
+        durable.set_disk_full(false)?;
+        durable.start()?;
+        for (path, saved) in &survivors {
+            if let Err(error) = patiently(|| self.check_rescued(path, saved)).await {
+                let what = format!("{path} was in memory when its recipe was quarantined: {error}");
+                self.report(Promise::Quarantine.broken(what));
+            }
+        }
+        Ok(!survivors.is_empty())
+    }
+
+    /// Gives the wild files that are still in memory, and only there, once the recipe is quarantined.
+    async fn lose_a_wild_file(
+        &self,
+        name: &str,
+        recipe: &Recipe,
+    ) -> Result<Vec<(FilePath, FileInfo)>> {
+        let client = &self.testbed.client;
+        let plan = job(name, Stage { is_wild: true, ..Stage::plain(0, 6, 256 << 10) });
+        if self.run_job(&plan, recipe, GLANCE).await?.is_some() {
+            return Ok(Vec::new());
+        }
+        let mut files = Vec::new();
+        for output in plan.outputs() {
+            let path: FilePath = output.path.parse()?;
+            let saved = patiently(|| client.stat(&path)).await?;
+            files.extend((!saved.durable).then_some((path, saved)));
+        }
+        let Some((path, lost)) = files.pop() else { return Ok(files) };
+        let mut holders = self.testbed.role(Role::Worker);
+        holders.retain(|worker| lost.holders.contains(&worker.name));
+        Host::kill(&holders)?;
+        holders.iter().try_for_each(|worker| worker.start())?;
+        self.testbed.await_nodes().await?;
+        let quarantined = || async {
+            let state = client.show_recipe(&recipe.id().to_string()).await?.state;
+            let is_quarantined = matches!(state, RecipeState::Quarantined { .. });
+            is_quarantined.then_some(()).ok_or(ErrorKind::TryAgain.because("it is still trusted"))
+        };
+        let noticed = async {
+            patiently(quarantined).await?;
+            sleep(GLANCE / 10).await;
+            Ok(())
+        };
+        let noticed: regrow_core::Result<()> = tokio::select! {
+            noticed = noticed => noticed,
+            Ok(bytes) = patiently(|| client.read(&path)) => {
+                if content_of(&bytes) != lost.content {
+                    self.report(Promise::ExactBytes.broken(format!("{path} came back with other bytes")));
+                }
+                return Ok(Vec::new());
+            }
+        };
+        if let Err(error) = noticed {
+            self.report(Promise::Quarantine.broken(format!("{path} cannot be rebuilt: {error}")));
+        }
+        files.retain(|(_, file)| file.holders.iter().any(|holder| !lost.holders.contains(holder)));
+        Ok(files)
+    }
+
+    async fn check_rescued(&self, path: &FilePath, saved: &FileInfo) -> regrow_core::Result<()> {
+        let now = self.testbed.client.stat(path).await?;
+        match (now.durable, now.holders.is_empty()) {
+            (false, true) => Err(ErrorKind::Failed.because("its last copy is gone")),
+            (false, false) => Err(ErrorKind::TryAgain.because("it is still not durable")),
+            _ if content_of(&self.testbed.client.read(path).await?) == saved.content => Ok(()),
+            _ => Err(ErrorKind::Failed.because("it has other bytes")),
+        }
+    }
+}

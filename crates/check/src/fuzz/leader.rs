@@ -1,0 +1,194 @@
+//! Hostile but well-formed requests and reports, straight into the leader's core. Workers answer
+//! their commands, truthfully or not, so that the hostile messages meet a core with work under way.
+
+use std::{collections::VecDeque, time::Duration};
+
+use rand::{Rng, rngs::SmallRng};
+use regrow_core::{
+    Action, AttemptResult, ByteCount, ByteRate, Checkpoint, ClusterId, Command, Content, Core,
+    Digest, Epoch, Event, Hello, JobSpec, Keep, Limits, MemoryStore, Outcome, Recipe, RecipeRef,
+    Report, Request, RequestId, Response, SessionId, Settings, Success, WorkerInfo, policy,
+};
+use serde::de::DeserializeOwned;
+
+use super::arbitrary::arbitrary;
+use crate::{blob::Blob, plan::Plan};
+
+const STEPS: usize = 300;
+const NEVER: u32 = u32::MAX;
+
+struct World<'a> {
+    random: &'a mut SmallRng,
+    are_workers_hostile: bool,
+    store: MemoryStore,
+    core: Core,
+    epoch: Epoch,
+    elapsed: Duration,
+    numbers: u64,
+    sessions: Vec<SessionId>,
+    /// What the core has caused, and is yet to hear of.
+    due: VecDeque<Event>,
+}
+
+pub(super) fn case(random: &mut SmallRng, are_workers_hostile: bool) {
+    let settings = Settings {
+        budget: Duration::from_secs(3),
+        budget_slots: 2,
+        durable_rate: ByteRate(1000),
+        worker_timeout: Duration::from_secs(3600),
+    };
+    let store = MemoryStore::default();
+    store.apply(Core::create(ClusterId(1), &settings));
+    let (core, epoch) = (recover(&store, Epoch(1)), Epoch(1));
+    let (elapsed, sessions, due) = Default::default();
+    let mut world = World {
+        random,
+        are_workers_hostile,
+        store,
+        core,
+        epoch,
+        elapsed,
+        numbers: 0,
+        sessions,
+        due,
+    };
+    (0..STEPS).for_each(|_| world.step());
+}
+
+fn recover(store: &MemoryStore, epoch: Epoch) -> Core {
+    Core::recover(Box::new(store.clone()), epoch, policy::shipped()).expect("it was created")
+}
+
+impl World<'_> {
+    fn step(&mut self) {
+        match self.random.random_range(0..100) {
+            _ if self.sessions.len() < 2 => self.join(),
+            0 => {
+                // What a hostile message left in the log must not stop the next leader either.
+                self.epoch.0 += 1;
+                self.core = recover(&self.store, self.epoch);
+                (self.elapsed, self.sessions, self.due) = Default::default();
+            }
+            1 => {
+                let session = self.sessions.remove(0);
+                self.handle(Event::SessionEnded(session));
+            }
+            2..10 => {
+                self.elapsed += Duration::from_millis(1 << self.random.random_range(5..14));
+                self.handle(Event::Tick);
+            }
+            10..14 => {
+                let request = Request::Submit { token: self.made_up(), job: self.job() };
+                self.ask(request);
+            }
+            14..40 => {
+                let request = self.made_up();
+                self.ask(request);
+            }
+            40..50 if self.are_workers_hostile => {
+                let report = self.made_up();
+                self.handle(Event::Report(self.sessions[0], report));
+            }
+            _ => self.due.pop_front().into_iter().for_each(|event| self.handle(event)),
+        }
+    }
+
+    fn made_up<T: DeserializeOwned>(&mut self) -> T {
+        arbitrary(self.random, 10)
+    }
+
+    /// `truth`, unless the worker lies.
+    fn said<T: DeserializeOwned>(&mut self, truth: T) -> T {
+        let lies = self.are_workers_hostile && self.random.random_ratio(1, 12);
+        if lies { arbitrary(self.random, 3) } else { truth }
+    }
+
+    fn ask(&mut self, request: Request) {
+        self.numbers += 1;
+        self.handle(Event::Request(RequestId(self.numbers), Box::new(request)));
+    }
+
+    /// A valid job, with a few of its fields made up.
+    fn job(&mut self) -> JobSpec {
+        let (folder, input) = (format!("/b/{}", self.numbers), Blob { seed: 0, size: 8 });
+        let mut plan = Plan::draw(self.random, folder, String::new(), vec![input]);
+        plan.stages.truncate(4);
+        let mut job = plan.spec(&Recipe { command: vec!["a".into()], ..Recipe::default() });
+        job.stages[0].inputs.clear();
+        for stage in &mut job.stages {
+            match self.random.random_range(0..24) {
+                0 => stage.tasks = arbitrary(self.random, 2),
+                1 => stage.outputs = arbitrary(self.random, 2),
+                2 | 3 => stage.inputs.push(self.made_up()),
+                4..8 => stage.naming = self.made_up(),
+                8 => stage.keep = self.made_up::<Option<Keep>>(),
+                9 => stage.limits = arbitrary::<Limits>(self.random, 2),
+                10 => stage.recipe = self.made_up::<RecipeRef>(),
+                _ => {}
+            }
+        }
+        job
+    }
+
+    fn join(&mut self) {
+        self.numbers += 1;
+        let session = SessionId(self.numbers);
+        let (memory, slots) = (self.said(ByteCount::mib(8)), self.said(2));
+        let worker = WorkerInfo { memory, slots, ..arbitrary(self.random, NEVER) };
+        let (running, finished) = self.said(Default::default());
+        let hello = Hello { worker, cluster: self.said(None), running, finished };
+        self.sessions.push(session);
+        self.handle(Event::Report(session, Report::Hello(Box::new(hello))));
+        self.handle(Event::Report(session, Report::InventoryDone));
+    }
+
+    fn handle(&mut self, event: Event) {
+        self.core.handle(self.elapsed, event);
+        let Some(batch) = self.core.take_batch() else { return };
+        self.store.apply(batch.writes);
+        self.core.handle(self.elapsed, Event::Applied(batch.number));
+        for action in batch.actions {
+            match action {
+                Action::Command(session, command) => {
+                    let report = self.obey(command);
+                    self.due.extend(report.map(|report| Event::Report(session, report)));
+                }
+                Action::Reply(_, Ok(Response::Upload(ticket))) => {
+                    let (token, path, content, checkpoint) = self.made_up();
+                    let checkpoint = Checkpoint { object: ticket.object, ..checkpoint };
+                    let commit = Request::CommitUpload { token, path, content, checkpoint };
+                    self.numbers += 1;
+                    self.due.push_back(Event::Request(RequestId(self.numbers), Box::new(commit)));
+                }
+                Action::EndSession(session) => self.sessions.retain(|open| *open != session),
+                Action::Reply(..) | Action::Announce(_) => {}
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command) -> Option<Report> {
+        let content = Content { size: ByteCount::kib(500), digest: Digest([0; 16]) };
+        Some(match command {
+            Command::Run(task) => {
+                let success = Success {
+                    outputs: vec![self.said(content); task.outputs as usize],
+                    waited: self.said(Duration::ZERO),
+                    run_time: self.said(Duration::from_secs(1)),
+                    runtime: self.said(None),
+                    repeatable: self.said(true),
+                };
+                let outcome = self.said(Outcome::Succeeded(success));
+                let purpose = self.said(task.attempt.purpose);
+                let attempt = regrow_core::AttemptKey { purpose, ..task.attempt };
+                Report::Finished(Box::new(AttemptResult { attempt, outcome }))
+            }
+            Command::Upload { object, files } => {
+                let (offset, length) = self.said((0, content.size));
+                let checkpoints = vec![Checkpoint { object, offset, length }; files.len()];
+                Report::Uploaded { object, result: self.said(Ok(checkpoints)) }
+            }
+            Command::Fetch(source) => Report::Gained(vec![self.said(source.file)]),
+            _ => return None,
+        })
+    }
+}

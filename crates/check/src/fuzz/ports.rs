@@ -1,0 +1,67 @@
+//! Hostile bytes at a running node's port: garbage, damaged HTTP, and data requests that carry the
+//! right token and ask for the impossible.
+
+use std::time::Duration;
+
+use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
+use regrow_core::{Epoch, Source};
+use regrow_proto::{
+    Token, WIRE_VERSION,
+    data::{DataRequest, Greeting, write_frame},
+};
+use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
+
+use super::arbitrary::{arbitrary, mutate};
+
+const CONNECTIONS: usize = 300;
+const PATIENCE: Duration = Duration::from_millis(20);
+const HTTP: &[&[u8]] = &[
+    b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x03\x01\x04\0\0\0\x01\x83\x86\x84",
+    b"PUT /regrow/a?partNumber=1&uploadId=x HTTP/1.1\r\nHost: a\r\nContent-Length: 99999999999\r\n\r\na",
+    b"GET /regrow/%2e%2e/a HTTP/1.1\r\nHost: a\r\nAuthorization: AWS4-HMAC-SHA256 Credential=a\r\n\r\n",
+];
+
+/// `known` is a file that the cluster holds.
+pub(crate) async fn attack_port(
+    address: String,
+    token: &Token,
+    known: &Source,
+    mut random: SmallRng,
+) {
+    for _ in 0..CONNECTIONS {
+        let mut bytes = match random.random_ratio(1, 3) {
+            true => HTTP.choose(&mut random).map(|request| request.to_vec()).unwrap_or_default(),
+            false => data_request(&mut random, token, known).await,
+        };
+        if random.random() {
+            mutate(&mut random, &mut bytes);
+        }
+        let exchange = async {
+            let mut stream = TcpStream::connect(&address).await?;
+            stream.write_all(&bytes).await?;
+            stream.shutdown().await?;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+        };
+        let _ = timeout(PATIENCE, exchange).await;
+    }
+}
+
+async fn data_request(random: &mut SmallRng, token: &Token, known: &Source) -> Vec<u8> {
+    let mut request = arbitrary(random, 3);
+    match &mut request {
+        DataRequest::Read { file, checkpoint, .. } => {
+            *file = if random.random_ratio(3, 4) { known.file } else { *file };
+            *checkpoint = if random.random() { known.checkpoint } else { *checkpoint };
+        }
+        // No leader has this epoch, so no real object is written over.
+        DataRequest::Put { object, .. } => object.epoch = Epoch(0),
+        DataRequest::Map(_) => {}
+    }
+    let mut bytes = Vec::new();
+    let _ =
+        write_frame(&mut bytes, &Greeting { version: WIRE_VERSION, token: token.clone() }).await;
+    let _ = write_frame(&mut bytes, &request).await;
+    bytes.extend(arbitrary::<u32>(random, 2).to_be_bytes());
+    bytes.extend(arbitrary::<[u8; 12]>(random, 8));
+    bytes
+}
