@@ -31,27 +31,7 @@ struct World<'a> {
 }
 
 pub(super) fn case(random: &mut SmallRng, are_workers_hostile: bool) {
-    let settings = Settings {
-        budget: Duration::from_secs(3),
-        budget_slots: 2,
-        durable_rate: ByteRate(1000),
-        worker_timeout: Duration::from_secs(3600),
-    };
-    let store = MemoryStore::default();
-    store.apply(Core::create(ClusterId(1), &settings));
-    let (core, epoch) = (recover(&store, Epoch(1)), Epoch(1));
-    let (elapsed, sessions, due) = Default::default();
-    let mut world = World {
-        random,
-        are_workers_hostile,
-        store,
-        core,
-        epoch,
-        elapsed,
-        numbers: 0,
-        sessions,
-        due,
-    };
+    let mut world = World::new(random, are_workers_hostile);
     (0..STEPS).for_each(|_| world.step());
 }
 
@@ -59,7 +39,21 @@ fn recover(store: &MemoryStore, epoch: Epoch) -> Core {
     Core::recover(Box::new(store.clone()), epoch, policy::shipped()).expect("it was created")
 }
 
-impl World<'_> {
+impl<'a> World<'a> {
+    fn new(random: &'a mut SmallRng, are_workers_hostile: bool) -> Self {
+        let settings = Settings {
+            budget: Duration::from_secs(3),
+            budget_slots: 2,
+            durable_rate: ByteRate(1000),
+            worker_timeout: Duration::from_secs(3600),
+        };
+        let store = MemoryStore::default();
+        store.apply(Core::create(ClusterId(1), &settings));
+        let (core, epoch) = (recover(&store, Epoch(1)), Epoch(1));
+        let (elapsed, sessions, due) = Default::default();
+        Self { random, are_workers_hostile, store, core, epoch, elapsed, numbers: 0, sessions, due }
+    }
+
     fn step(&mut self) {
         match self.random.random_range(0..100) {
             _ if self.sessions.len() < 2 => self.join(),
@@ -190,5 +184,34 @@ impl World<'_> {
             Command::Fetch(source) => Report::Gained(vec![self.said(source.file)]),
             _ => return None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use regrow_core::{AttemptId, AttemptKey, Purpose, RequestToken, StageId, TaskId};
+
+    use super::*;
+    use crate::plan::Stage;
+
+    #[test]
+    fn an_attempt_whose_id_was_never_issued_is_not_adopted() {
+        let random = &mut SmallRng::seed_from_u64(0);
+        let worker = WorkerInfo { memory: ByteCount::mib(8), ..arbitrary(random, NEVER) };
+        let mut world = World::new(random, false);
+        let (folder, source, stages) = ("/b/j".into(), String::new(), vec![Stage::plain(0, 2, 8)]);
+        let recipe = Recipe { command: vec!["a".into()], ..Recipe::default() };
+        let mut job = Plan { folder, source, inputs: Vec::new(), stages }.spec(&recipe);
+        job.stages[0].inputs.clear();
+        world.ask(Request::Submit { token: RequestToken(0), job });
+
+        let (id, task) =
+            (AttemptId { epoch: Epoch(1), sequence: 99 }, TaskId { stage: StageId(1), index: 0 });
+        let running = vec![AttemptKey { id, task, purpose: Purpose::First }];
+        let hello = Box::new(Hello { worker, cluster: None, running, finished: Vec::new() });
+        world.core.handle(Duration::ZERO, Event::Report(SessionId(9), Report::Hello(hello)));
+        let is_refusal = |action: &Action| matches!(action, Action::Command(_, Command::Settle(ids)) if *ids == [id]);
+        assert!(world.core.take_batch().unwrap().actions.iter().any(is_refusal));
     }
 }

@@ -224,6 +224,10 @@ impl Core {
 
     /// Takes over an attempt that a worker began in an earlier session, if it is still of use.
     pub(super) fn adopt(&mut self, session: SessionId, key: AttemptKey) -> bool {
+        // An id that no leader has issued yet would collide with the real one later.
+        if key.id > (AttemptId { epoch: self.epoch, sequence: self.sequence }) {
+            return false;
+        }
         let task = key.task;
         let Some(stage) = self.graph.stage(task.stage) else { return false };
         let Some(job) = stage.plan.program.as_ref().map(|program| program.job) else {
