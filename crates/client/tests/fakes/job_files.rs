@@ -58,6 +58,7 @@ fn a_mistake_is_an_error_that_says_where_it_is() {
         ("{ prefix", "{ stage = \"x\", prefix", ["line 10", "one of"]),
         ("/sorted/today/", "/sorted/../x", ["line 11", "`..`"]),
         ("\"10m\"", "\"soon\"", ["line 13", "duration"]),
+        ("\"10m\"", "\"18446744073709551615s 1000ms\"", ["line 13", "duration"]),
         ("/bucket/key", "key", ["line 19", "must start with /"]),
         ("recipe = \"registered\"", "", ["stage `b`", "`command`"]),
         ("args =", "command =", ["stage `a`", "beside `recipe`"]),
