@@ -102,7 +102,7 @@ async fn a_write_that_is_cut_off_is_never_visible_and_leaves_nothing() {
         // been given. Ending the writer's runtime closes its socket, as its death would.
         let process = tokio::runtime::Runtime::new().unwrap();
         process.spawn(async move { writer.put(&"key".into(), noise(60 << 20).into()).await });
-        durable.wait_until_staged(|sizes| matches!(sizes, [1..])).await;
+        durable.wait_until_staged(|sizes| matches!(sizes, [size] if *size > 0)).await;
         assert!(matches!(s3.head(&key).await, Err(Error::NotFound { .. })));
         process.shutdown_background();
         durable.wait_until_staged(|sizes| sizes.is_empty()).await;
