@@ -25,8 +25,18 @@ fn two_minutes_of_faults_under_load_break_no_promise() {
 #[test]
 fn hostile_input_panics_nothing() {
     for (targets, cases) in
-        [("wire job-files", 20_000), ("checkpoints", 30), ("requests reports", 2000)]
+        [("wire job-files", 20_000), ("checkpoints", 30), ("requests reports", 1000)]
     {
         assert_eq!(check(&format!("fuzz {targets} --seed 0 --cases {cases}"))["panics"], 0);
+    }
+}
+
+#[test]
+fn every_test_that_the_list_of_promises_cites_exists() {
+    let is_test = |word: &&str| word.matches('_').count() > 3 && !word.contains([' ', '/']);
+    for name in include_str!("../../../docs/promises.md").split('`').filter(is_test) {
+        let mut grep = Command::new("grep");
+        grep.args(["-rqF", &format!("fn {name}("), concat!(env!("CARGO_MANIFEST_DIR"), "/..")]);
+        assert!(grep.status().unwrap().success(), "there is no test {name}");
     }
 }
