@@ -190,7 +190,7 @@ impl Core {
         };
         let input = |id: FileId| {
             let file = &self.graph[id];
-            let keep = file.readers > 1 || file.is_named && file.holders.is_empty();
+            let keep = file.readers > 1 || file.holders.is_empty();
             Input { source: self.source(id), keep }
         };
         let files = plan.inputs.iter().map(|edge| edge.files_of(task.index, plan.tasks));

@@ -60,6 +60,9 @@ enum Cost {
     /// Deleted, but some job counts on it for its next cut.
     Favoured,
     Durable,
+    /// Durable, and a rebuild of its descendants would start from it. Reading it back would take
+    /// far longer than any rerun that a deleted copy saves (journal/eviction.md).
+    Root,
     DurableAndAwaited,
     /// Nobody is waiting to read it, and it can be regrown.
     Recomputable,
@@ -124,7 +127,7 @@ impl Core {
             let Some(file) = self.workers[session].cached.take_oldest() else { return };
             match self.cost_of_evicting(file) {
                 _ if self.graph[file].readers > 0 => {}
-                None | Some(Cost::Favoured) => {
+                None | Some(Cost::Favoured | Cost::Root) => {
                     self.workers[session].cached.touch(file, self.graph[file].content.size);
                 }
                 Some(Cost::Recomputable | Cost::Checkpoint) => {}
@@ -174,8 +177,11 @@ impl Core {
     /// None while the file is being uploaded.
     fn cost_of_evicting(&self, id: FileId) -> Option<Cost> {
         let (stage, file) = (&self.graph[id.stage], &self.graph[id]);
+        let is_root = file.is_durable() && file.holders.len() == 1 && stage.status.dependents > 0;
         Some(if file.is_uploading {
             return None;
+        } else if is_root && file.readers == 0 {
+            Cost::Root
         } else if !stage.is_live(file) {
             let is_favoured =
                 stage.favoured_by > 0 && !file.is_durable() && file.holders.len() == 1;
