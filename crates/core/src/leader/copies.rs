@@ -69,9 +69,9 @@ impl Core {
     /// rebuild is harmless, so the copy is given up if the file can be had in another way.
     pub(super) fn doubt_copy(&mut self, session: SessionId, id: FileId) {
         let Some(file) = self.graph.file(id) else { return };
-        if self.workers.get(session).is_some()
-            && (file.is_durable() || self.graph.is_recomputable(id.stage))
-        {
+        let Some(worker) = self.workers.get_mut(session) else { return };
+        worker.is_doubted = true;
+        if file.is_durable() || self.graph.is_recomputable(id.stage) {
             self.drop_copy(session, id);
         }
     }

@@ -271,6 +271,23 @@ impl Core {
         self.command(attempt.session, Command::Settle(vec![id]));
     }
 
+    /// Takes back the attempts that were sent to fetch from a worker when it was already gone.
+    /// Nothing resets a silent worker's connections, so each would sit out a timeout of its own.
+    pub(super) fn recall_attempts_fetching_from(&mut self, holder: SessionId, gone_for: Duration) {
+        let is_only_there = |file: FileId| self.graph[file].holders[..] == [holder];
+        let is_stuck = |attempt: &&Attempt| {
+            attempt.session != holder
+                && attempt.sent.is_some_and(|sent| self.now - sent < gone_for)
+                && attempt.sources.iter().any(|&(file, from)| from == holder && is_only_there(file))
+        };
+        let stuck: Vec<_> =
+            self.runs.attempts.values().filter(is_stuck).map(|it| it.task).collect();
+        for task in stuck {
+            self.reset_run(task);
+            self.runs.reconsider(task);
+        }
+    }
+
     /// Takes back the runs that wait for a worker.
     pub(super) fn withdraw_waiting_runs(&mut self, session: SessionId) {
         let worker = &self.workers[session];

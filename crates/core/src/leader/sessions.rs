@@ -23,6 +23,8 @@ use crate::{
 
 /// A worker sends this many heartbeats in each `worker_timeout`.
 const HEARTBEATS_PER_TIMEOUT: u32 = 10;
+/// One that has missed this many, and that a reader cannot reach either, is not waited for.
+const HEARTBEATS_MISSED_IF_DOUBTED: u32 = 3;
 /// How many earlier incarnations of a name are remembered, to be turned away.
 const FENCED_MAX: usize = 16;
 /// A longer gap between ticks means that the leader stalled, which no worker is blamed for.
@@ -57,6 +59,8 @@ pub(super) struct Member {
 pub(super) struct Worker {
     pub(super) info: WorkerInfo,
     silence: Duration,
+    /// Since it last spoke, someone has failed to read from it.
+    pub(super) is_doubted: bool,
     /// It last served another cluster, so its inventory means nothing here.
     is_foreign: bool,
     pub(super) memory_used: ByteCount,
@@ -161,6 +165,7 @@ impl Worker {
         Self {
             info,
             silence: Duration::ZERO,
+            is_doubted: false,
             is_foreign,
             memory_used: ByteCount::ZERO,
             copies: FxHashSet::default(),
@@ -185,7 +190,7 @@ impl Core {
                 _ => self.actions.push(Action::EndSession(session)),
             };
         };
-        worker.silence = Duration::ZERO;
+        (worker.silence, worker.is_doubted) = (Duration::ZERO, false);
         match report {
             Report::Hello(_) => self.end_session(session),
             Report::Gained(_) if worker.is_foreign => {}
@@ -275,14 +280,19 @@ impl Core {
         let gap =
             (self.now - mem::replace(&mut self.workers.last_tick, self.now)).min(TICK_GAP_MAX);
         let timeout = self.settings.worker_timeout;
+        let heartbeat = timeout / HEARTBEATS_PER_TIMEOUT;
         let mut silent = Vec::new();
         for (&session, worker) in &mut self.workers.sessions {
             worker.silence += gap;
-            if worker.silence > timeout {
-                silent.push(session);
+            let is_late = worker.silence > heartbeat * HEARTBEATS_MISSED_IF_DOUBTED;
+            if worker.silence > timeout || is_late && worker.is_doubted {
+                silent.push((session, worker.silence.saturating_sub(heartbeat)));
             }
         }
-        silent.into_iter().for_each(|session| self.end_session(session));
+        for (session, gone_for) in silent {
+            self.recall_attempts_fetching_from(session, gone_for);
+            self.end_session(session);
+        }
         self.workers.unreported_silence += gap;
         if self.workers.unreported_silence > timeout {
             for name in self.workers.unreported.clone() {
