@@ -39,7 +39,6 @@ impl Held {
 
 impl Core {
     pub(super) fn offer(&mut self, task: TaskId, held: Held) {
-        self.widen(task, &held);
         if self.may_pass(task, &held) {
             return self.commit(task, &held, &[]);
         }
@@ -72,6 +71,7 @@ impl Core {
             || self.recipe(self.recipe_of(task)).recipe.no_lineage
     }
 
+    /// Only saved results count. One that is lost at the gate is run again, perhaps alone.
     fn widen(&mut self, task: TaskId, held: &Held) {
         let Some(sent) = held.sent else { return };
         let stage = &mut self.graph[task.stage];
@@ -153,6 +153,7 @@ impl Core {
         self.totals.tasks_saved += 1;
         self.totals.bytes_saved += outputs.iter().map(|content| content.size).sum();
         self.remove_run(task);
+        self.widen(task, held);
         self.record_task(task, &TaskRecord { run_time, runtime, outputs });
         for (output, &checkpoint) in (0..).zip(checkpoints) {
             self.record_checkpoint(task.output(output), checkpoint);
