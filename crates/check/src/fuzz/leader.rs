@@ -176,7 +176,7 @@ impl<'a> World<'a> {
                 let attempt = regrow_core::AttemptKey { purpose, ..task.attempt };
                 Report::Finished(Box::new(AttemptResult { attempt, outcome }))
             }
-            Command::Upload { object, files } => {
+            Command::Upload { object, files, .. } => {
                 let (offset, length) = self.said((0, content.size));
                 let checkpoints = vec![Checkpoint { object, offset, length }; files.len()];
                 Report::Uploaded { object, result: self.said(Ok(checkpoints)) }
