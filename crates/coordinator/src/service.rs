@@ -26,7 +26,7 @@ impl Coordinator for Control {
 
     async fn call(&self, call: Request<regrow_core::Request>) -> Result<Response<Answer>, Status> {
         let answer = self.inbox()?.call(call.into_inner()).await;
-        answer.map(Response::new).ok_or_else(|| self.0.not_leader())
+        answer.ok_or_else(|| self.0.not_leader())?.map(Response::new)
     }
 
     async fn session(

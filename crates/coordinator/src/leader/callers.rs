@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use regrow_core::{Command, ErrorKind, Event, Request, RequestId, SessionId};
+use regrow_core::{Command, Event, Request, RequestId, SessionId};
 use regrow_proto::control::{Answer, Commands, Reports};
 use tokio::sync::{mpsc, mpsc::error::SendTimeoutError, oneshot};
 use tonic::{Status, Streaming};
@@ -31,8 +31,11 @@ pub(crate) struct Inbox {
     sessions_opened: Arc<AtomicU64>,
 }
 
+/// A status means that the core was not asked.
+type Reply = oneshot::Sender<Result<Answer, Status>>;
+
 pub(super) enum Input {
-    Call(Box<Request>, oneshot::Sender<Answer>),
+    Call(Box<Request>, Reply),
     Opened(SessionId, Session),
     Reports(SessionId, Reports),
     Ended(SessionId),
@@ -53,12 +56,12 @@ impl Inbox {
     }
 
     /// The core's answer, or none if this coordinator stopped leading first.
-    pub(crate) async fn call(&self, request: Request) -> Option<Answer> {
+    pub(crate) async fn call(&self, request: Request) -> Option<Result<Answer, Status>> {
         let (reply, answer) = oneshot::channel();
         let call = Input::Call(Box::new(request), reply);
         match self.inputs.send_timeout(call, QUEUE_DEADLINE).await {
             Ok(()) => answer.await.ok(),
-            Err(SendTimeoutError::Timeout(_)) => Some(overloaded()),
+            Err(SendTimeoutError::Timeout(_)) => Some(Err(overloaded())),
             Err(SendTimeoutError::Closed(_)) => None,
         }
     }
@@ -89,14 +92,15 @@ impl Inbox {
     }
 }
 
-fn overloaded() -> Answer {
-    Err(ErrorKind::TryAgain.because("the leader is overloaded; try again"))
+/// Not an answer, which would say that the change was not made: an earlier try may have made it.
+fn overloaded() -> Status {
+    Status::resource_exhausted("the leader is overloaded; try again")
 }
 
 /// Everyone who is waiting to hear from the core.
 #[derive(Default)]
 pub(super) struct Callers {
-    calls: HashMap<RequestId, oneshot::Sender<Answer>>,
+    calls: HashMap<RequestId, Reply>,
     calls_taken: u64,
     sessions: HashMap<SessionId, Session>,
     /// The sessions that have unsent commands.
@@ -110,7 +114,7 @@ impl Callers {
     pub(super) fn take(&mut self, input: Input, mut handle: impl FnMut(Event)) {
         match input {
             Input::Call(_, reply) if self.calls.len() >= OPEN_CALLS_MAX => {
-                _ = reply.send(overloaded());
+                _ = reply.send(Err(overloaded()));
             }
             Input::Call(request, reply) => {
                 self.calls_taken += 1;
@@ -133,7 +137,7 @@ impl Callers {
 
     pub(super) fn reply(&mut self, request: RequestId, answer: Answer) {
         if let Some(reply) = self.calls.remove(&request) {
-            _ = reply.send(answer);
+            _ = reply.send(Ok(answer));
         }
     }
 
@@ -190,5 +194,22 @@ impl Session {
             self.messages.try_send(Ok(message)).ok()?;
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_that_overload_keeps_from_the_core_gets_no_answer() {
+        let (inbox, mut inputs) = Inbox::new();
+        let mut callers = Callers::default();
+        for _ in 0..OPEN_CALLS_MAX {
+            callers.take(Input::Call(Box::new(Request::Status), oneshot::channel().0), drop);
+        }
+        let take = async { callers.take(inputs.recv().await.unwrap(), drop) };
+        let (outcome, ()) = tokio::join!(inbox.call(Request::Status), take);
+        assert_eq!(outcome.unwrap().unwrap_err().code(), tonic::Code::ResourceExhausted);
     }
 }
