@@ -15,12 +15,13 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::Mutex;
-use regrow_core::{ByteCount, Store};
+use regrow_core::{ByteCount, Epoch, Store};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, Options, ReadOptions,
     WriteBatch, WriteOptions,
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedMutexGuard;
 
 use super::{
     Folder, Image, blocking, common_options, decode, encode, read_if_present, replace_file,
@@ -41,6 +42,8 @@ struct Shared {
     dir: PathBuf,
     options: Options,
     current: Mutex<Current>,
+    /// Held by a core's reader, and while the first entry of a term is applied.
+    term: Arc<tokio::sync::Mutex<()>>,
 }
 
 struct Current {
@@ -81,7 +84,7 @@ impl State {
             database
         };
         let current = Mutex::new(Current::new(database)?);
-        Ok(Self(Arc::new(Shared { dir: dir.to_owned(), options, current })))
+        Ok(Self(Arc::new(Shared { dir: dir.to_owned(), options, current, term: Arc::default() })))
     }
 
     /// The last entry applied.
@@ -94,10 +97,16 @@ impl State {
         self.0.current.lock().position.stamp.is_none()
     }
 
-    /// The state as a leader's core reads it. Only followers are sent snapshots, so it stays
-    /// current for as long as that core leads.
-    pub(crate) fn reader(&self) -> Box<dyn Store> {
-        Box::new(Reader(self.database()))
+    /// The state as the core of `epoch` reads it, unless the last entry applied is of another term.
+    ///
+    /// A deposed core runs on for a moment, and another core's writes would contradict what it has
+    /// in RAM. So no entry of a later term is applied until the reader is dropped. A snapshot can
+    /// be installed, since that leaves the reader with the old state.
+    pub(crate) async fn reader(&self, epoch: Epoch) -> Option<Box<dyn Store>> {
+        let _term = self.0.term.clone().lock_owned().await;
+        let current = self.0.current.lock();
+        let is_current = current.position.applied.as_ref().map(term_of) == Some(epoch.0);
+        is_current.then(|| Box::new(Reader { database: current.database.clone(), _term }) as _)
     }
 
     /// A name for a folder on the same disk, which is removed after a crash.
@@ -122,6 +131,9 @@ impl State {
 
     fn apply_now(&self, entries: Vec<EntryResponder<Types>>) -> io::Result<()> {
         let mut position = self.0.current.lock().position.clone();
+        let last_term = entries.last().map(|(entry, _)| term_of(&entry.log_id));
+        let begins_term = last_term > position.applied.as_ref().map(term_of);
+        let _no_reader = begins_term.then(|| self.0.term.blocking_lock());
         let mut batch = WriteBatch::default();
         let mut verdicts = Vec::new();
         for (entry, responder) in entries {
@@ -271,19 +283,22 @@ impl RaftSnapshotBuilder<Types> for State {
     }
 }
 
-struct Reader(Arc<Database>);
+struct Reader {
+    database: Arc<Database>,
+    _term: OwnedMutexGuard<()>,
+}
 
 const UNREADABLE: &str = "cannot read the state; empty this coordinator's folder and restart it";
 
 impl Store for Reader {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.0.rocks.get(key).expect(UNREADABLE).filter(|_| key != POSITION_KEY)
+        self.database.rocks.get(key).expect(UNREADABLE).filter(|_| key != POSITION_KEY)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
         let mut options = ReadOptions::default();
         options.set_iterate_upper_bound(end);
-        let mut cursor = self.0.rocks.raw_iterator_opt(options);
+        let mut cursor = self.database.rocks.raw_iterator_opt(options);
         cursor.seek(start.max(&[0]));
         let mut entries = Vec::new();
         while let Some((key, value)) = cursor.item().filter(|_| entries.len() < limit) {

@@ -8,7 +8,7 @@ use regrow_core::Epoch;
 use tempfile::TempDir;
 
 use super::*;
-use crate::types::{Entry, LogId, Proposal, Stamp, Types, encode_writes};
+use crate::types::{Entry, LogId, Proposal, Stamp, Types, encode_writes, term_of};
 
 struct Fresh;
 
@@ -36,8 +36,9 @@ async fn apply(state: &mut State, entries: Vec<Entry>) {
     state.apply(stream::iter(entries.into_iter().map(|entry| Ok((entry, None))))).await.unwrap();
 }
 
-fn keys(state: &State) -> Vec<String> {
-    let entries = state.reader().scan(b"", b"\xff", 100);
+async fn keys(state: &State) -> Vec<String> {
+    let epoch = Epoch(term_of(&state.applied().unwrap()));
+    let entries = state.reader(epoch).await.unwrap().scan(b"", b"\xff", 100);
     entries.into_iter().map(|(key, _)| String::from_utf8(key).unwrap()).collect()
 }
 
@@ -60,8 +61,27 @@ async fn a_deposed_core_a_gap_and_a_repeat_write_nothing() {
         entry(3, 7, (3, 1), "third", vec![]),
     ];
     apply(&mut state, entries).await;
-    assert_eq!(keys(&state), ["first", "second", "third"]);
+    assert_eq!(keys(&state).await, ["first", "second", "third"]);
     assert_eq!(state.applied().unwrap().index(), 7);
+}
+
+#[tokio::test]
+async fn a_deposed_core_never_sees_what_the_next_one_writes() {
+    let dir = TempDir::new().unwrap();
+    let mut state = open(&dir).state;
+    apply(&mut state, vec![entry(1, 1, (1, 1), "first", vec![])]).await;
+    let reader = state.reader(Epoch(1)).await.unwrap();
+    apply(&mut state, vec![entry(1, 2, (1, 2), "own", vec![])]).await;
+    assert!(reader.get(b"own").is_some());
+
+    let mut follower = state.clone();
+    let mut applied = Box::pin(apply(&mut follower, vec![entry(2, 3, (2, 1), "next", vec![])]));
+    _ = tokio::time::timeout(std::time::Duration::from_millis(500), &mut applied).await;
+    assert_eq!(reader.get(b"next"), None);
+    drop(reader);
+    applied.await;
+    assert!(state.reader(Epoch(1)).await.is_none());
+    assert_eq!(keys(&state).await, ["first", "next", "own"]);
 }
 
 #[tokio::test]
@@ -100,14 +120,14 @@ async fn a_received_state_counts_only_once_it_is_installed() {
     std::mem::forget(receive(&state).await);
     drop(state);
     let mut state = reopen();
-    assert_eq!(keys(&state), ["old"]);
+    assert_eq!(keys(&state).await, ["old"]);
     let folders =
         fs::read_dir(receiver.path()).unwrap().filter(|x| x.as_ref().unwrap().path().is_dir());
     assert_eq!(folders.count(), 1);
 
     let snapshot = receive(&state).await;
     state.install_snapshot(&snapshot.meta, snapshot.snapshot).await.unwrap();
-    assert_eq!(keys(&state), ["new"]);
+    assert_eq!(keys(&state).await, ["new"]);
     assert_eq!(state.applied().unwrap().index(), 9);
 }
 

@@ -71,7 +71,8 @@ pub(super) async fn hold(node: &Node, epoch: Epoch, trace: &mut Trace) -> anyhow
             return Ok(());
         };
     }
-    let core = Core::recover(node.disk.state.reader(), epoch, policy::shipped())
+    let Some(store) = node.disk.state.reader(epoch).await else { return Ok(()) };
+    let core = Core::recover(store, epoch, policy::shipped())
         .context("the state holds no cluster; empty this coordinator's folder and restart it")?;
     let (inbox, inputs) = Inbox::new();
     let mut office = Office {
