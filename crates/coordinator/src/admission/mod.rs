@@ -5,6 +5,8 @@
 //! both. journal/restarted-coordinators.md has the argument.
 
 mod census;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
