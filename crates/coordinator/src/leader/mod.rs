@@ -4,6 +4,7 @@ mod callers;
 mod commit;
 mod office;
 mod trace;
+mod watchdog;
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use regrow_core::Epoch;
 use tokio::sync::oneshot;
 
 pub(crate) use self::callers::Inbox;
+use self::watchdog::{Pulse, Watchdog};
 use crate::node::{Node, rack_warnings};
 
 /// Returns only if a core fails. The process should then exit, so that another can lead.
@@ -22,6 +24,7 @@ pub(crate) async fn run(node: &Arc<Node>) -> anyhow::Result<()> {
     // Ids are unique only by their epoch, so no term may have a second core. Across restarts that
     // is ensured by admission, which uses up every term that this coordinator may have led in.
     let mut last_epoch = Epoch(0);
+    let mut watchdog = Watchdog::new();
     loop {
         let wait = raft.wait(None);
         let won = wait.metrics(
@@ -35,7 +38,11 @@ pub(crate) async fn run(node: &Arc<Node>) -> anyhow::Result<()> {
         last_epoch = epoch;
         tracing::info!(%epoch, "elected");
         rack_warnings(&node.voters()).iter().for_each(|warning| tracing::warn!("{warning}"));
-        trace = hold_office(node.clone(), epoch, trace).await?;
+        let pulse = Arc::new(Pulse::default());
+        trace = tokio::select! {
+            trace = hold_office(node.clone(), epoch, trace, pulse.clone()) => trace?,
+            stuck = watchdog.watch(node, epoch, &pulse) => return Err(stuck),
+        };
         tracing::info!(%epoch, "deposed");
     }
 }
@@ -45,6 +52,7 @@ async fn hold_office(
     node: Arc<Node>,
     epoch: Epoch,
     mut trace: trace::Trace,
+    pulse: Arc<Pulse>,
 ) -> anyhow::Result<trace::Trace> {
     let (mut done, outcome) = oneshot::channel();
     std::thread::Builder::new().name("core".to_owned()).spawn(move || {
@@ -52,7 +60,7 @@ async fn hold_office(
         let result = runtime.map_err(Into::into).and_then(|runtime| {
             runtime.block_on(async {
                 tokio::select! {
-                    result = office::hold(&node, epoch, &mut trace) => result,
+                    result = office::hold(&node, epoch, &mut trace, &pulse) => result,
                     () = done.closed() => Ok(()),
                 }
             })

@@ -17,6 +17,7 @@ use super::{
     callers::{Callers, Inbox, Input},
     commit::{Deposed, Term},
     trace::Trace,
+    watchdog::Pulse,
 };
 use crate::{
     node::Node,
@@ -59,7 +60,12 @@ struct Office<'a> {
 }
 
 /// Leads in `epoch` until deposed.
-pub(super) async fn hold(node: &Node, epoch: Epoch, trace: &mut Trace) -> anyhow::Result<()> {
+pub(super) async fn hold(
+    node: &Node,
+    epoch: Epoch,
+    trace: &mut Trace,
+    pulse: &Pulse,
+) -> anyhow::Result<()> {
     let term = Term { node, raft: node.raft.wait().await, epoch };
     let charter = node.disk.charter().context("this coordinator leads but has no charter")?;
     let mut stamp = Stamp { epoch, number: 0 };
@@ -87,7 +93,7 @@ pub(super) async fn hold(node: &Node, epoch: Epoch, trace: &mut Trace) -> anyhow
         elapsed: Duration::ZERO,
         clock_read: Instant::now(),
     };
-    let Err(Deposed) = office.serve(inputs).await;
+    let Err(Deposed) = office.serve(inputs, pulse).await;
     office.turn_callers_away();
     Ok(())
 }
@@ -96,6 +102,7 @@ impl<'a> Office<'a> {
     async fn serve(
         &mut self,
         mut inputs: mpsc::Receiver<Input>,
+        pulse: &Pulse,
     ) -> Result<std::convert::Infallible, Deposed> {
         let mut ticks = tokio::time::interval(Core::TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -120,6 +127,8 @@ impl<'a> Office<'a> {
             }
             self.send_commands();
             if in_flight.is_none() {
+                // Only here, since a commit that never ends is as bad as a core that never returns.
+                pulse.beat();
                 in_flight = self.waiting.pop_front().map(|group| self.commit(group));
             }
         }

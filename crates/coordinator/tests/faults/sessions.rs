@@ -1,6 +1,6 @@
 //! Workers' sessions.
 
-use std::{fs, sync::Arc};
+use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, sync::Arc};
 
 use regrow_core::{ByteCount, Command, Epoch, Hello, Incarnation, Peer, Report, WorkerInfo};
 use tokio::sync::mpsc;
@@ -67,4 +67,36 @@ async fn facts_are_traced_as_lines_of_json_with_the_time() {
     let line: serde_json::Value = eventually("a fact", read).await.parse().unwrap();
     assert_eq!((&line["fact"], &line["name"]), (&"worker_joined".into(), &"w0".into()));
     assert!(line["at_us"].as_u64().unwrap() > 1_000_000_000_000_000);
+}
+
+#[tokio::test]
+async fn a_leader_whose_core_hangs_is_replaced_and_can_lead_again_when_it_wakes() {
+    let mut cluster = Cluster::prepare(3).await;
+    // A core that has a fact to trace hangs for as long as its pipe is full.
+    let mut pipes = Vec::new();
+    for config in &mut cluster.configs {
+        let path = config.trace_file.insert(config.dir.with_extension("trace"));
+        rustix::fs::mkfifoat(rustix::fs::CWD, &*path, 0o600.into()).unwrap();
+        let mut options = fs::File::options();
+        pipes.push(
+            options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path).unwrap(),
+        );
+    }
+    cluster.create(3).await;
+    cluster.write(&[0, 1, 2], "before").await;
+    let [stuck, second, third] = cluster.roles().await;
+    while pipes[stuck].write(b"\n").is_ok() {}
+    let _session = cluster.client(stuck).session(futures::stream::iter([vec![hello()]])).await;
+
+    cluster.assert_has(&[second, third], "before").await;
+    cluster.write(&[second, third], "after").await;
+    let stood_down = async || (!cluster.describe(stuck).await.is_leader).then_some(());
+    eventually("the stuck leader to turn calls away", stood_down).await;
+
+    _ = std::io::copy(&mut pipes[stuck], &mut std::io::sink());
+    for other in [second, third] {
+        let removal = regrow_proto::admin::AdminRequest::Remove { address: cluster.address(other) };
+        cluster.admin_done(stuck, removal).await;
+    }
+    cluster.assert_has(&[stuck], "after").await;
 }
