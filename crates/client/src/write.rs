@@ -68,6 +68,11 @@ impl Client {
         mut put: Put<'_>,
         mut progress: impl FnMut(Progress),
     ) -> Result<FileInfo> {
+        // Other bytes under a hash could never be removed, and would fail every task that needs it.
+        if put.path.is_internal() && put.hash.is_none() {
+            let why = format!("{} is in a bucket that is the store's own", put.path);
+            return Err(ErrorKind::Invalid.because(why));
+        }
         let mut retry = None;
         let mut tries = 0;
         loop {

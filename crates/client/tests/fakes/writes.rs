@@ -84,6 +84,7 @@ async fn a_short_stream_or_a_wrong_hash_saves_nothing() {
     client.put_stream(&b"abc"[..], Some(ByteCount(4)), &path(), |_| {}).await.unwrap_err();
     let program = FilePath::of_program(ContentHash::of(b"right"));
     client.put_addressed_bytes(b"wrong", &program).await.unwrap_err();
+    client.put_bytes(b"wrong", &program).await.unwrap_err();
     assert_eq!(commits(&leader), 0);
     client.put_addressed_bytes(b"right", &program).await.unwrap();
     assert_eq!(commits(&leader), 1);
