@@ -22,6 +22,9 @@ const INPUTS_PER_TASK_MAX: u64 = 100_000;
 const FILES_PER_STAGE_MAX: u64 = 4_000_000;
 const TASKS_PER_JOB_MAX: u64 = 4_000_000;
 const READS_PER_JOB_MAX: u64 = 100_000_000;
+/// A job is logged in one entry, which must fit in a message to a follower. Prefixes and named
+/// recipes can make it far larger than its request.
+const JOB_BYTES_MAX: usize = 64 << 20;
 const ARGUMENT_BYTES_MAX: usize = 256 << 10;
 
 /// A stage that has passed its checks, with the id that it will get.
@@ -53,7 +56,8 @@ impl Core {
         let mut planned: Vec<Planned> = Vec::new();
         let mut earlier = BTreeMap::new();
         let mut claims = Claims::default();
-        let (mut tasks, mut reads) = (0, 0);
+        let (mut tasks, mut reads, mut bytes) = (0, 0, 0);
+        let mut recipes = BTreeSet::new();
         for stage in in_reading_order(&spec.stages)? {
             let id = StageId(self.counters.last_stage.0 + 1 + planned.len() as u64);
             let in_stage = |error: Error| {
@@ -72,6 +76,13 @@ impl Core {
             reads += u64::from(*count) * reads_per_task(inputs, *count);
             require(tasks <= TASKS_PER_JOB_MAX && reads <= READS_PER_JOB_MAX, || {
                 "a job has at most 4 million tasks and 100 million reads; split it".into()
+            })?;
+            bytes += encode(&next.plan).len();
+            if recipes.insert(next.plan.program().recipe) {
+                bytes += encode(&next.recipe).len();
+            }
+            require(bytes <= JOB_BYTES_MAX, || {
+                "a job's recipes and lists of files take at most 64 MiB; split it".into()
             })?;
             let source = EdgeSource::Stage { id, tasks: *count, outputs: *outputs };
             earlier.insert(stage.name.as_str(), source);
