@@ -137,7 +137,8 @@ impl Workers {
     }
 
     pub(super) fn next_that(&mut self, test: impl Fn(&Worker) -> bool) -> Option<SessionId> {
-        let suits = |worker: &Worker| worker.drain.is_none() && test(worker);
+        // Until it has heard its welcome, a foreign worker writes among the other cluster's objects.
+        let suits = |worker: &Worker| worker.drain.is_none() && !worker.is_foreign && test(worker);
         let at = self.turns.iter().take(PROBES_MAX).position(|id| suits(&self.sessions[id]))?;
         self.turns.rotate_left(at + 1);
         self.turns.back().copied()
