@@ -98,7 +98,8 @@ impl Client {
     /// Names a recipe whose bundle is uploaded. Its first task will be its trial; to try it now, see
     /// [`Self::register_recipe`].
     pub async fn add_recipe(&self, name: &str, recipe: Recipe) -> Result<RecipeInfo> {
-        match self.call(Request::AddRecipe { name: name.to_owned(), recipe }).await? {
+        let (token, name) = (fresh_token(), name.to_owned());
+        match self.call(Request::AddRecipe { token, name, recipe }).await? {
             Response::Recipe(recipe) => Ok(*recipe),
             other => Err(unexpected(&other)),
         }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use regrow_coordinator::{Config, Tuning};
-use regrow_core::{ByteCount, ByteRate, Recipe, Request, Response, Settings};
+use regrow_core::{ByteCount, ByteRate, Recipe, Request, RequestToken, Response, Settings};
 use regrow_proto::{
     Token,
     admin::{AdminAnswer, AdminRequest, CoordinatorStatus},
@@ -295,7 +295,8 @@ impl Drop for Cluster {
 pub(crate) fn write(name: &str, padding: usize) -> Request {
     let mut command = vec!["/bin/echo".to_owned(), name.to_owned()];
     command.extend((0..padding / 32).map(|_| format!("{:032x}", rand::random::<u128>())));
-    Request::AddRecipe { name: name.to_owned(), recipe: Recipe { command, ..Recipe::default() } }
+    let recipe = Recipe { command, ..Recipe::default() };
+    Request::AddRecipe { token: RequestToken(rand::random()), name: name.to_owned(), recipe }
 }
 
 pub(crate) fn read(name: &str) -> Request {

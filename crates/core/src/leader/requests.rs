@@ -55,7 +55,9 @@ impl Core {
             Request::CommitUpload { token, path, content, checkpoint } => {
                 self.once(token, |core| core.commit_upload(path, content, checkpoint))?
             }
-            Request::AddRecipe { name, recipe } => self.add_recipe(name, recipe)?,
+            Request::AddRecipe { token, name, recipe } => {
+                self.once(token, |core| core.add_recipe(name, recipe))?
+            }
             Request::ShowRecipe { name } => self.show_recipe(&name)?,
             Request::ListRecipes { after, limit } => self.list_recipes(after.as_deref(), limit)?,
             Request::Submit { token, job } => self.once(token, |core| core.submit(job))?,

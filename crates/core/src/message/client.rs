@@ -38,7 +38,7 @@ pub enum Request {
     /// Saves an upload that its worker has made durable. Gives [`Response::File`].
     CommitUpload { token: RequestToken, path: FilePath, content: Content, checkpoint: Checkpoint },
     /// Names a recipe. Its first task will try it. Gives [`Response::Recipe`].
-    AddRecipe { name: String, recipe: Recipe },
+    AddRecipe { token: RequestToken, name: String, recipe: Recipe },
     /// Describes the recipe with this name, or this id in hex. Gives [`Response::Recipe`].
     ShowRecipe { name: String },
     /// Recipes in the order of their ids. Gives [`Response::Recipes`].
