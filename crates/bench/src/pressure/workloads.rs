@@ -42,14 +42,14 @@ impl Scale {
         builder.workload
     }
 
-    /// Each burst fills every slot with chains that are longer than the budget, writes three times
-    /// memory, and keeps an eighth of memory.
+    /// Each burst fills every slot with chains that are longer than the budget, writes six times
+    /// memory, and keeps three eighths of memory. So the last finds memory full.
     pub(super) fn bursts(self) -> Workload {
-        const STAGES: usize = 24;
+        const STAGES: usize = 48;
         let mut builder = Builder::new(self);
         for _ in 0..BURSTS * (2 * self.workers).div_ceil(TASKS_A_STAGE) {
             let stored = builder.store(TASKS_A_STAGE);
-            builder.job().chain(stored, STAGES, |stage| stage + 1 == STAGES);
+            builder.job().chain(stored, STAGES, |stage| (stage + 1) % (STAGES / 3) == 0);
         }
         builder.workload
     }

@@ -14,3 +14,4 @@ mod isolation;
 mod jobs;
 mod launcher;
 mod pipeline;
+mod storage;

@@ -7,3 +7,4 @@
 mod admission;
 mod memory;
 mod rig;
+mod silence;

@@ -31,3 +31,19 @@ fn a_shuffle_spreads_over_the_cluster_rather_than_spill_from_one_worker() {
     assert!(world.await_job(job).elapsed < SECOND * 11 / 2);
     assert_eq!(world.history().bytes_written, ByteCount::ZERO);
 }
+
+#[test]
+fn the_durable_file_that_a_rebuild_would_start_from_outstays_deleted_ancestors() {
+    let config = Config { workers: 1, memory: ByteCount::mib(6), ..without_cuts() };
+    let mut world = World::new(config);
+    world.write("/data/in", MIB).unwrap();
+    let mut stages = vec![stage("0", 1, WORK, vec![stored("/data/in")])];
+    for number in 1..8 {
+        let parent = regrow_sim::input(&(number - 1).to_string(), regrow_core::Mapping::OneToOne);
+        stages.push(stage(&number.to_string(), 1, WORK, vec![parent]));
+    }
+    stages[7] = kept_in("/out", stages[7].clone());
+    run(&mut world, stages);
+
+    assert_eq!(world.stat("/data/in").unwrap().holders.len(), 1);
+}
