@@ -3,7 +3,7 @@
 //! That count has unfinished outputs, huge pages in full, and deleted files that a client maps.
 
 use std::{
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::mpsc::{self, RecvTimeoutError},
     thread::{self, JoinHandle},
     time::Duration,
@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use regrow::local::{Cluster, Role};
 use regrow_core::ByteCount;
+use rustix::fs::statvfs;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(1);
 
@@ -37,14 +38,14 @@ impl Gauge {
             let mount = cluster.data_dir(&worker).canonicalize()?.join("memory");
             // By path each time, since a descriptor would keep a killed worker's tmpfs alive.
             let mount = PathBuf::from(format!("/proc/{pid}/root{}", mount.display()));
-            used(&mount).with_context(|| format!("cannot measure {}", mount.display()))?;
-            mounts.push(mount);
+            let usage = statvfs(&mount).with_context(|| format!("cannot measure {mount:?}"))?;
+            mounts.push(Mount { path: mount, blocks: usage.f_blocks });
         }
         let (stop, stopped) = mpsc::channel();
         let sampler = thread::spawn(move || {
             let mut reading = Reading::default();
             while stopped.recv_timeout(SAMPLE_PERIOD) == Err(RecvTimeoutError::Timeout) {
-                let living = mounts.iter().filter_map(|mount| used(mount).ok());
+                let living = mounts.iter().filter_map(Mount::used);
                 reading.peak = living.fold(reading.peak, ByteCount::max);
                 reading.samples += 1;
             }
@@ -59,7 +60,15 @@ impl Gauge {
     }
 }
 
-fn used(mount: &Path) -> std::io::Result<ByteCount> {
-    let usage = rustix::fs::statvfs(mount)?;
-    Ok(ByteCount((usage.f_blocks - usage.f_bfree) * usage.f_frsize))
+struct Mount {
+    path: PathBuf,
+    /// Its size. While a killed worker's mounts are torn down, the path leads to the disk below.
+    blocks: u64,
+}
+
+impl Mount {
+    fn used(&self) -> Option<ByteCount> {
+        let usage = statvfs(&self.path).ok().filter(|usage| usage.f_blocks == self.blocks)?;
+        Some(ByteCount((usage.f_blocks - usage.f_bfree) * usage.f_frsize))
+    }
 }

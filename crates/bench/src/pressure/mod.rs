@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use comfy_table::CellAlignment;
 use regrow::local::Options;
-use regrow_core::{ByteCount, Totals};
+use regrow_core::{ByteCount, ByteRate, Totals};
 
 use self::{scenarios::Scenario, workloads::Scale};
 use crate::{
@@ -37,6 +37,9 @@ pub(crate) struct Arguments {
     /// Each worker's memory, which the workloads are sized by
     #[arg(long, default_value = "128MiB", value_name = "SIZE")]
     memory: ByteCount,
+    /// Shorten the runs, for development [default: 1/17.5 of the write rate, and 1/100 in bursts]
+    #[arg(long, value_name = "RATE")]
+    durable_rate: Option<ByteRate>,
     /// Run only these scenarios [default: all]
     #[arg(long, value_delimiter = ',', value_name = "SCENARIO")]
     only: Vec<Scenario>,
@@ -95,7 +98,7 @@ async fn measure(scenario: Scenario, scale: Scale, arguments: &Arguments) -> Res
         racks: scale.workers.min(RACKS_MAX) as u32,
         slots: 1,
         memory: scale.memory,
-        durable_rate: scenario.durable_rate(ratios),
+        durable_rate: arguments.durable_rate.unwrap_or(scenario.durable_rate(ratios)),
         budget: ratios.budget(),
         ..Options::with_workers(scale.workers as u32)
     };
