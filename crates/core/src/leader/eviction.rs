@@ -14,6 +14,8 @@ const CACHED_SHARE_MAX: f64 = 0.8;
 /// Above the first share, other copies are evicted down to the second.
 const LIVE_SHARE_MAX: f64 = 0.9;
 const LIVE_SHARE_GOAL: f64 = 0.8;
+/// A file that is this many times smaller than its inputs is checkpointed before it is dropped.
+const SHRINKAGE_WORTH_SAVING: f64 = 2.0;
 /// How long a worker's word that it is short holds good. It repeats it sooner than this.
 const SHORTAGE_LIFE: Duration = Duration::from_millis(300);
 /// How long to leave a worker's copies alone after a look at all of them freed too little.
@@ -194,9 +196,19 @@ impl Core {
             match (file.is_durable(), file.readers > 0) {
                 (true, false) => Cost::Durable,
                 (true, true) => Cost::DurableAndAwaited,
-                (false, false) => Cost::Recomputable,
-                (false, true) => Cost::Checkpoint,
+                (false, false) if !self.is_cheaper_to_save(id) => Cost::Recomputable,
+                (false, _) => Cost::Checkpoint,
             }
         })
+    }
+
+    /// Whether a file is far smaller than what it was made from. With memory full, that will have
+    /// gone too, and a rebuild would read all of it back to spare the link one small write.
+    fn is_cheaper_to_save(&self, id: FileId) -> bool {
+        let plan = &self.graph[id.stage].plan;
+        let size = |file: FileId| self.graph.file(file).map(|file| file.content.size);
+        let read: ByteCount = plan.inputs_of(id.task).filter_map(size).sum();
+        let written = self.graph[id].content.size.scaled(f64::from(plan.outputs));
+        self.link.failure.is_none() && read > written.scaled(SHRINKAGE_WORTH_SAVING)
     }
 }

@@ -47,3 +47,18 @@ fn the_durable_file_that_a_rebuild_would_start_from_outstays_deleted_ancestors()
 
     assert_eq!(world.stat("/data/in").unwrap().holders.len(), 1);
 }
+
+#[test]
+fn the_small_results_of_a_shuffle_that_does_not_fit_are_saved_rather_than_regrown() {
+    let mut config = Config { slots: 1, memory: ByteCount::mib(64), ..without_cuts() };
+    config.settings.budget = 600 * SECOND;
+    let mut world = World::new(config);
+    let mut split = stage("split", 32, Work { bytes: ByteCount::mib(16), ..WORK }, vec![]);
+    split.outputs = 32;
+    let parts = regrow_sim::input("split", regrow_core::Mapping::Shuffle);
+    let sum = stage("sum", 32, Work { bytes: ByteCount::mib(2), ..WORK }, vec![parts]);
+    run(&mut world, vec![split, kept_in("/out", sum)]);
+
+    (0..32).for_each(|task| _ = world.read(&format!("/out/part-{task:05}")).unwrap());
+    assert_eq!(world.history().rebuilds, []);
+}
