@@ -155,6 +155,7 @@ impl Core {
         loop {
             let changed = mem::take(&mut self.placement.changed);
             changed.iter().for_each(|&session| self.start_parked(session));
+            self.place_rebuilds_for_clients();
             self.fill(Vacancy::FreeSlot, &changed);
             // A slot that would otherwise idle is worth a fetch.
             while let Some(&rank) = self.placement.homed.first()
@@ -167,6 +168,27 @@ impl Core {
                 return;
             }
             self.reconsider_runs();
+        }
+    }
+
+    /// A rebuild that a client waits for does not wait for its home, while other workers go on with
+    /// first runs: it takes the first place that is free anywhere (journal/recovery-order.md).
+    fn place_rebuilds_for_clients(&mut self) {
+        while let Some(&Rank { task, .. }) =
+            self.placement.homed.first().into_iter().chain(self.placement.anywhere.first()).min()
+            && let run = &self.runs.by_task[&task]
+            && run.urgency == Urgency::READER
+        {
+            let home = match run.state {
+                RunState::Ready(Affinity::Home(home)) => Some(home),
+                _ => None,
+            };
+            let place = [Vacancy::FreeSlot, Vacancy::Queue].into_iter().find_map(|vacancy| {
+                let home = home.filter(|home| self.vacant(vacancy).contains(home));
+                home.or_else(|| self.take_turn(vacancy))
+            });
+            let Some(session) = place else { return };
+            self.assign(task, session);
         }
     }
 
