@@ -13,3 +13,38 @@ Found by the fuzzer (`job-files`, case 6). `timeout = "18446744073709551615s 100
 which carries nanoseconds only when they are over a second, not exactly one. A timeout may now have ten digits.
 Flags and nodes' own files still reach the same panic, but only an operator writes those.
 Test: a case in `a_mistake_is_an_error_that_says_where_it_is`.
+
+## Six from an independent review
+
+All were found by reading, and none has been seen in a running cluster. Each has a test that fails without its fix
+(the first test could not compile against the old code, so that one was not tried).
+
+- **A saved upload could be reported as not saved.** An overloaded leader gave "try again" as if it were the core's
+  answer. To a commit, that answer means that the ticket is void, so a client whose first try had worked started over
+  and was told that its own file "already exists". Overload is now a failure of the call, which is retried with the
+  same token. Test: `a_call_that_overload_keeps_from_the_core_gets_no_answer`.
+- **A deposed core could read the next leader's writes.** It runs for up to a tick after Raft has stepped down, and
+  Raft went on applying entries beneath it. A `stat` of a path that the new leader had just saved would find the name
+  but not the file, and panic. No answer could escape, but the process would exit, most likely just after a pause.
+  Entries of a later term now wait until the old core has gone. Catching the panic would have been less code, but
+  would hide real ones. Test: `a_deposed_core_never_sees_what_the_next_one_writes`.
+- **`AddRecipe` had no token.** It looks idempotent, but a late try gave the name back to the older recipe after a
+  newer one had been acknowledged, so later jobs would run the wrong program.
+  Test: `a_late_try_does_not_give_a_name_back_to_an_older_recipe`.
+- **A small request could stop all commits.** 600 stages that each specialise a 1 MB recipe, or many prefixes, make
+  one log entry of more than the 512 MiB that a follower accepts, while heartbeats keep the leader in office. A job's
+  records may now take 64 MiB. Test: `a_small_request_for_a_job_that_is_too_large_to_log_is_refused`.
+- **An upload could be saved where nobody would look.** A worker that had served another cluster was given tickets
+  from its `Hello` on, but writes under the old cluster's prefix until it has read its welcome.
+  Test: `no_upload_goes_to_a_worker_that_may_still_write_for_another_cluster`.
+- **`put` could poison a program for good**, by writing other bytes at `/.programs/HASH`, which cannot be removed.
+  The client refuses that now. The leader cannot check, as it never sees the bytes.
+  Test: a case in `a_short_stream_or_a_wrong_hash_saves_nothing`.
+
+## A stuck core kept the leadership
+
+Raft's heartbeats come from another thread, so a core that hung stopped the cluster for good. A watchdog now hands
+the leadership over after 10 s with no progress, and ends the process after ten minutes. Exiting at once was simpler,
+but work that is only slow would then kill each leader in turn, and rule 9 makes a restart cost more than a handover.
+For the same reason a coordinator's patience doubles with each handover. The test hangs a real core on a full trace
+pipe: `a_leader_whose_core_hangs_is_replaced_and_can_lead_again_when_it_wakes`. The exit has no test.

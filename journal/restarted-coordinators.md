@@ -57,8 +57,9 @@ the cluster's id, which every Raft message carries, so a disk from another clust
 ## Do the tests see it?
 With the limit on early votes removed, `a_coordinator_that_has_only_heard_of_an_entry_votes_for_nobody_who_lacks_it`
 loses the entry. With the confirmation of reads removed, both tests of a deposed leader fail. With
-the vote for nobody removed, **no test fails**: other messages usually bring the term first, and the
-window is too narrow to hit with real processes. That part rests on the argument above.
+the vote for nobody removed, at first **no test failed**: other messages usually bring the term first,
+and the window is too narrow to hit with real processes. The two tests in `admission/tests.rs` hold it
+open, with peers that answer surveys but run no Raft, and both fail without that vote.
 
 The first proxy for cutting a coordinator off found out who was calling by searching `/proc/net/tcp`.
 On two cores, with 15,000 sockets on the machine, 5 of 12 runs failed. In two the entry crossed the
