@@ -132,7 +132,7 @@ impl Drills<'_> {
     /// Rules 5 and 6. A recipe passes its trial and then turns wild, while nothing can be made
     /// durable. Says whether that could be brought about.
     async fn quarantine(&self, number: u32) -> Result<bool> {
-        let (client, name) = (&self.testbed.client, format!("quarantine-{number}"));
+        let name = format!("quarantine-{number}");
         let (recipe, durable) = (self.new_recipe(&name), self.testbed.role(Role::Durable)[0]);
         let workers = self.testbed.role(Role::Worker).len() as u32;
         for (recipe, name) in [(&self.operator, "ballast"), (&recipe, "tame")] {
@@ -143,15 +143,9 @@ impl Drills<'_> {
         }
         durable.set_disk_full(true)?;
         let survivors = self.lose_a_wild_file(&name, &recipe).await?;
-        let ballast_count =
-            if survivors.is_empty() { 0 } else { MEMORY.0 * u64::from(workers) / (2 << 20) };
-        let deadline = Instant::now() + GLANCE * 2;
-        for count in (0..ballast_count).step_by(3).take_while(|_| Instant::now() < deadline) {
-            let ballast = job(&format!("{name}-{count}"), Stage::plain(count, 3, 4 << 20));
-            self.run_job(&ballast, &self.operator, GLANCE / 10).await?;
+        if !survivors.is_empty() {
+            self.flood_memory(workers).await?;
         }
-        let ballast = format!("/drill/{name}-");
-        patiently(|| client.remove_prefix(&ballast)).await?;
         durable.set_disk_full(false)?;
         durable.start()?;
         for (path, saved) in &survivors {
@@ -161,6 +155,20 @@ impl Drills<'_> {
             }
         }
         Ok(!survivors.is_empty())
+    }
+
+    /// Writes far more than the workers hold, and then removes it. It goes on for seconds, because a
+    /// file is safe from eviction for as long as one doomed upload of it lasts.
+    async fn flood_memory(&self, workers: u32) -> Result<()> {
+        let deadline = Instant::now() + GLANCE;
+        for count in (0..).take_while(|_| Instant::now() < deadline) {
+            let ballast =
+                job(&format!("flood/{count}"), Stage::plain(count, workers, MEMORY.0 / 8));
+            self.run_job(&ballast, &self.operator, GLANCE / 10).await?;
+            sleep(GLANCE / 100).await;
+        }
+        patiently(|| self.testbed.client.remove_prefix("/drill/flood/")).await?;
+        Ok(())
     }
 
     /// Gives the wild files that are still in memory, and only there, once the recipe is quarantined.

@@ -196,6 +196,28 @@ mod tests {
     use crate::plan::Stage;
 
     #[test]
+    fn hostile_messages_meet_a_core_that_saves_and_checkpoints() {
+        let (mut saved, mut checkpointed) = (0, 0);
+        for seed in 0..50 {
+            let random = &mut SmallRng::seed_from_u64(seed);
+            let mut world = World::new(random, true);
+            (0..STEPS).for_each(|_| world.step());
+            let status = Event::Request(RequestId(0), Box::new(Request::Status));
+            world.core.handle(world.elapsed, status);
+            for action in world.core.take_batch().unwrap().actions {
+                if let Action::Reply(_, Ok(Response::Status(status))) = action {
+                    saved += status.totals.tasks_saved;
+                    checkpointed += u64::from(status.totals.bytes_checkpointed.0 > 0);
+                }
+            }
+        }
+        assert!(
+            saved > 100 && checkpointed > 5,
+            "{saved} tasks, and checkpoints in {checkpointed} cases"
+        );
+    }
+
+    #[test]
     fn an_attempt_whose_id_was_never_issued_is_not_adopted() {
         let random = &mut SmallRng::seed_from_u64(0);
         let worker = WorkerInfo { memory: ByteCount::mib(8), ..arbitrary(random, NEVER) };
