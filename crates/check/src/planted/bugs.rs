@@ -32,6 +32,15 @@ pub(super) const BUGS: &[Bug] = &[
         }],
     },
     Bug {
+        name: "let-an-old-disk-vote",
+        breaks: &[Promise::Linearizable, Promise::NothingLost],
+        edits: &[Edit {
+            file: "crates/coordinator/src/admission/mod.rs",
+            old: "match census.floor(is_forced) {",
+            new: "match census.floor(is_forced || node.cluster().is_some()) {",
+        }],
+    },
+    Bug {
         name: "skip-the-gate",
         breaks: &[Promise::Budget],
         edits: &[Edit {
@@ -60,7 +69,7 @@ pub(super) const BUGS: &[Bug] = &[
         edits: &[Edit {
             file: "crates/core/src/leader/collector.rs",
             old: "!stage.is_wholly_needed() && stage.tally",
-            new: "!stage.is_wholly_needed() | stage.tally.files.ne(&0) && stage.tally",
+            new: "stage.tally",
         }],
     },
     Bug {
@@ -70,15 +79,6 @@ pub(super) const BUGS: &[Bug] = &[
             file: "crates/core/src/leader/eviction.rs",
             old: "!file.is_durable() && !self.graph.is_recomputable(id.stage)",
             new: "false",
-        }],
-    },
-    Bug {
-        name: "let-an-old-disk-vote",
-        breaks: &[Promise::Linearizable, Promise::NothingLost],
-        edits: &[Edit {
-            file: "crates/coordinator/src/admission/mod.rs",
-            old: "match census.floor(is_forced) {",
-            new: "match census.floor(is_forced || node.cluster().is_some()) {",
         }],
     },
 ];
