@@ -16,8 +16,10 @@ mod processes;
 mod ratios;
 mod recovery;
 mod report;
+mod rivals;
 mod sandbox;
 mod scale;
+mod usage;
 mod workload;
 
 use std::process::ExitCode;
@@ -29,6 +31,8 @@ use clap::Parser;
 enum Command {
     /// The main job: many pipelines with no store, on regrow, and on regrow losing a rack
     Pipelines(pipelines::Arguments),
+    /// The main job losing a rack: regrow against memory copies, write-through and Ray
+    Rivals(rivals::Arguments),
     /// What the sandbox costs, against the same programs run natively
     Sandbox(sandbox::Arguments),
     /// Lose racks, and all workers, under the main job's load, and audit the budget and the reruns
@@ -48,6 +52,7 @@ enum Command {
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Pipelines(arguments) => machine::until_interrupted(pipelines::run(arguments)),
+        Command::Rivals(arguments) => machine::until_interrupted(rivals::run(arguments)),
         Command::Sandbox(arguments) => sandbox::run(&arguments),
         Command::Recovery(arguments) => machine::until_interrupted(recovery::run(arguments)),
         Command::Pressure(arguments) => machine::until_interrupted(pressure::run(arguments)),

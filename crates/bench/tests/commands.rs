@@ -50,6 +50,18 @@ fn pipelines_survives_a_rack_and_ends_with_a_line_of_json() {
 }
 
 #[test]
+fn rivals_that_copy_give_the_right_outputs_through_a_rack_loss() {
+    let small = "rivals --slots 4 --jobs 2 --task-size 128KiB";
+    let stdout =
+        stdout_of(&format!("{small} --only two-copies,three-copies,write-through")).unwrap();
+    let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert!(line["wrong_outputs"] == 0 && line["failed_jobs"] == 0, "{stdout}");
+    for rival in ["two_copies", "three_copies", "write_through"] {
+        assert!(line["jobs_per_hour"][rival].as_u64() > Some(0), "{stdout}");
+    }
+}
+
+#[test]
 fn an_auditor_finds_the_budget_kept_and_nothing_lost_when_racks_and_all_workers_die() {
     let stdout =
         stdout_of("recovery --slots 4 --task-size 256KiB --only rack,all,one-slot").unwrap();

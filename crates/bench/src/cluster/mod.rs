@@ -15,7 +15,12 @@ use regrow_core::{ByteCount, Totals};
 
 pub(crate) use testbed::Testbed;
 
-use crate::{machine::CpuTime, outcome::Outcome, workload::Plan};
+use crate::{
+    machine::CpuTime,
+    outcome::Outcome,
+    usage::{Meter, Usage},
+    workload::Plan,
+};
 
 /// What goes wrong during a run.
 #[derive(Clone, Copy)]
@@ -43,6 +48,7 @@ pub(crate) struct Run {
 pub(crate) struct Observed {
     /// When the clock stopped.
     pub(crate) totals: Totals,
+    pub(crate) usage: Usage,
     pub(crate) loss: Option<RackLoss>,
     pub(crate) read_back_time: Duration,
     /// A lost output that no task reads need not be regrown until it is read back.
@@ -69,6 +75,7 @@ pub(crate) async fn run(
     fault: Fault,
     folder_to_keep: Option<PathBuf>,
 ) -> Result<Run> {
+    let meter = Meter::new()?;
     let testbed = Testbed::start(plan, options, folder_to_keep).await?;
 
     let cpu_before = CpuTime::since_boot()?;
@@ -82,8 +89,8 @@ pub(crate) async fn run(
         loss = inject(fault, &testbed, plan, start).await?;
         std::future::pending().await
     };
-    let job_times = tokio::select! {
-        job_times = jobs => job_times?,
+    let (job_times, usage) = tokio::select! {
+        metered = meter.during(std::process::id(), jobs) => metered?,
         failed = faults => return failed,
     };
     let (elapsed, cpu) = (start.elapsed(), CpuTime::since_boot()?.since(cpu_before));
@@ -98,7 +105,7 @@ pub(crate) async fn run(
     let tasks_rebuilt_afterwards = tasks_rebuilt.saturating_sub(totals.tasks_rebuilt);
     Ok(Run {
         outcome: Outcome { elapsed, cpu, job_times, outputs },
-        observed: Observed { totals, loss, read_back_time, tasks_rebuilt_afterwards },
+        observed: Observed { totals, usage, loss, read_back_time, tasks_rebuilt_afterwards },
     })
 }
 

@@ -27,7 +27,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// Dropping it takes the cluster down, and then removes its folder.
 pub(crate) struct Testbed {
     pub(crate) client: Client,
-    program: Recipe,
+    pub(crate) program: Recipe,
     pub(crate) cluster: Guard,
     _scratch: Scratch,
 }

@@ -5,29 +5,33 @@ use std::collections::BTreeMap;
 use crate::workload::{Input, StageIndex, Workload};
 
 /// Tasks in the order of their jobs and stages, which is the order in which they get slots.
-pub(super) struct Graph {
-    pub(super) tasks: Vec<Task>,
+pub(crate) struct Graph {
+    pub(crate) tasks: Vec<Task>,
     /// The workload's stored files, then the tasks' outputs.
-    pub(super) files: Vec<File>,
+    pub(crate) files: Vec<File>,
 }
 
-pub(super) struct Task {
-    pub(super) stage: StageIndex,
-    pub(super) arguments: Vec<String>,
+pub(crate) struct Task {
+    pub(crate) stage: StageIndex,
+    /// Its place in its stage.
+    pub(crate) number: usize,
+    pub(crate) arguments: Vec<String>,
+    /// All that it reads, but for its stage's table.
+    pub(crate) inputs: Vec<usize>,
     /// The outputs of other tasks that it reads.
-    pub(super) needs: Vec<usize>,
-    pub(super) outputs: Vec<usize>,
+    pub(crate) needs: Vec<usize>,
+    pub(crate) outputs: Vec<usize>,
 }
 
-pub(super) struct File {
+pub(crate) struct File {
     /// Relative to the run's folder.
-    pub(super) path: String,
-    pub(super) readers: Vec<usize>,
-    pub(super) kept: bool,
+    pub(crate) path: String,
+    pub(crate) readers: Vec<usize>,
+    pub(crate) kept: bool,
 }
 
 impl Graph {
-    pub(super) fn of(workload: &Workload) -> Self {
+    pub(crate) fn of(workload: &Workload) -> Self {
         let mut graph = Self { tasks: Vec::new(), files: Vec::new() };
         for stored in &workload.stored {
             graph.add_file(&stored.path(), true);
@@ -77,11 +81,11 @@ impl Graph {
         arguments.insert(0, stage.operator.name().to_owned());
 
         let needs: Vec<_> =
-            inputs.into_iter().filter(|&file| file >= workload.stored.len()).collect();
+            inputs.iter().copied().filter(|&file| file >= workload.stored.len()).collect();
         for &file in &needs {
             self.files[file].readers.push(self.tasks.len());
         }
-        self.tasks.push(Task { stage: index, arguments, needs, outputs });
+        self.tasks.push(Task { stage: index, number: task, arguments, inputs, needs, outputs });
     }
 
     fn add_file(&mut self, path: &str, kept: bool) -> usize {

@@ -22,6 +22,8 @@ use rustix::{
 use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncWriteExt, process::Command};
 
+pub(crate) use graph::Graph;
+
 use crate::{
     machine::Scratch,
     outcome::Outcome,
