@@ -22,6 +22,12 @@ const WORKERS_LOST_MAX: u32 = 20;
 /// The least that is reserved for the outputs of a stage that has saved none.
 const OUTPUT_ESTIMATE_MIN: ByteCount = ByteCount::mib(1);
 
+/// A run that must fetch anyway looks for an emptier worker if its own would be fuller than this.
+const CROWDED: f64 = 0.3;
+/// One whose inputs are there does so above this share, and leaves if it finds this much more room.
+const CROWDED_HOME: f64 = 0.7;
+const GAIN_TO_LEAVE_HOME: f64 = 0.15;
+
 pub(super) struct Attempt {
     pub(super) task: TaskId,
     pub(super) session: SessionId,
@@ -101,17 +107,29 @@ impl Core {
         self.note_load(session);
     }
 
-    /// Another worker for a run that would crowd `picked`. A fetch costs far less than the spill to
-    /// durable storage that it would come to.
+    /// A much emptier worker for a run that would crowd `picked`. One full worker is enough to lose
+    /// a file of every cut that crosses it, or to spill, and a fetch costs far less than either.
     fn roomier(&mut self, task: TaskId, demand: &Demand, picked: SessionId) -> Option<SessionId> {
-        let inputs = self.graph[task.stage].plan.inputs_of(task.index);
-        let local = inputs.filter(|input| self.workers[picked].copies.contains(input));
-        let local = local.map(|input| footprint(self.graph[input].content.size)).sum();
+        let local = self.bytes_held(picked, task);
         let bytes = demand.inputs + demand.outputs_within(self.workers[picked].info.memory);
-        if self.has_room(picked, bytes.saturating_sub(local)) {
+        let fullness = self.fullness(picked, bytes.saturating_sub(local));
+        let is_home = local + local > demand.inputs;
+        let (crowded, gain) =
+            if is_home { (CROWDED_HOME, GAIN_TO_LEAVE_HOME) } else { (CROWDED, 0.0) };
+        if fullness <= crowded {
             return None;
         }
-        self.next_vacant_that(|core, session| core.has_room(session, bytes))
+        let others = self.some_vacant(fullness > CROWDED_HOME).into_iter();
+        let others = others.map(|other| (other, self.fullness(other, bytes)));
+        let (emptiest, least) = others.min_by(|one, other| one.1.total_cmp(&other.1))?;
+        (least + gain < fullness).then_some(emptiest)
+    }
+
+    /// How much of a task's inputs a worker has.
+    fn bytes_held(&self, session: SessionId, task: TaskId) -> ByteCount {
+        let inputs = self.graph[task.stage].plan.inputs_of(task.index);
+        let local = inputs.filter(|input| self.workers[session].copies.contains(input));
+        local.map(|input| footprint(self.graph[input].content.size)).sum()
     }
 
     fn on_too_big(&mut self, task: TaskId, least: ByteCount) {
@@ -137,7 +155,11 @@ impl Core {
             let demand = self.demand(task);
             let outputs = demand.outputs_within(worker.info.memory);
             let taken = worker.attempts.iter().map(|id| self.runs.attempts[id].bytes).sum();
-            if !worker.attempts.is_empty() && demand.inputs + outputs + taken > worker.info.memory {
+            let new_bytes = demand.inputs.saturating_sub(self.bytes_held(session, task)) + outputs;
+            // Waiting for a neighbour to finish costs less than what making room would drop or spill.
+            let fits = demand.inputs + outputs + taken <= worker.info.memory
+                && self.fullness(session, new_bytes) <= 1.0;
+            if !fits && !worker.attempts.is_empty() {
                 return;
             }
             self.reset_run(task);
@@ -176,6 +198,8 @@ impl Core {
         self.totals.bytes_fetched += fetched;
         let (sent, bytes, new_bytes) = (Some(self.now), inputs + outputs, fetched + outputs);
         self.track(id, Attempt { task, session, sent, bytes, new_bytes, sources });
+        // The drops go first, or the worker would say that it is short and have as much evicted again.
+        self.make_room_on(session);
         self.command(session, Command::Run(Box::new(spec)));
     }
 

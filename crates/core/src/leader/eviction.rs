@@ -1,6 +1,6 @@
 //! Eviction: which copies a worker gives up when its memory fills.
 
-use std::{cmp::Reverse, time::Duration};
+use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -59,8 +59,6 @@ enum Cost {
     Deleted,
     /// Another worker has one.
     Spare,
-    /// Deleted, but some job counts on it for its next cut.
-    Favoured,
     Durable,
     /// Durable, and a rebuild of its descendants would start from it. Reading it back would take
     /// far longer than any rerun that a deleted copy saves (journal/eviction.md).
@@ -68,6 +66,9 @@ enum Cost {
     DurableAndAwaited,
     /// Nobody is waiting to read it, and it can be regrown.
     Recomputable,
+    /// Deleted, but some job counts on it for its next cut. Without this one file, that job must
+    /// save another cut, which is usually many times larger.
+    Favoured,
     /// It must be made durable first.
     Checkpoint,
 }
@@ -81,14 +82,17 @@ impl Core {
 
     pub(super) fn make_room(&mut self) {
         while let Some(session) = self.workers.crowded.pop_first() {
-            if self.workers.get(session).is_none() {
-                continue;
+            if self.workers.get(session).is_some() {
+                self.make_room_on(session);
             }
-            self.evict_cached(session);
-            let is_rested = self.workers[session].shortage.next_search <= self.now;
-            if is_rested && self.excess(session, LIVE_SHARE_MAX) > ByteCount::ZERO {
-                self.evict_by_cost(session);
-            }
+        }
+    }
+
+    pub(super) fn make_room_on(&mut self, session: SessionId) {
+        self.evict_cached(session);
+        let is_rested = self.workers[session].shortage.next_search <= self.now;
+        if is_rested && self.excess(session, LIVE_SHARE_MAX) > ByteCount::ZERO {
+            self.evict_by_cost(session);
         }
     }
 
@@ -99,11 +103,11 @@ impl Core {
         worker.copy_bytes + worker.held_bytes + reserved
     }
 
-    /// Whether a worker could take `bytes` more, and give up nothing but [`Cached`] copies for it.
-    pub(super) fn has_room(&self, session: SessionId, bytes: ByteCount) -> bool {
+    /// The share of a worker's memory that would be taken with `bytes` more, [`Cached`] copies aside.
+    pub(super) fn fullness(&self, session: SessionId, bytes: ByteCount) -> f64 {
         let worker = &self.workers[session];
-        let need = self.need(session).saturating_sub(worker.cached.bytes);
-        need + bytes <= worker.info.memory.scaled(CACHED_SHARE_MAX)
+        let need = self.need(session).saturating_sub(worker.cached.bytes) + bytes;
+        need.0 as f64 / worker.info.memory.0.max(1) as f64
     }
 
     /// How much a worker must free to have its attempts' needs within this share of its memory.
@@ -129,8 +133,12 @@ impl Core {
             let Some(file) = self.workers[session].cached.take_oldest() else { return };
             match self.cost_of_evicting(file) {
                 _ if self.graph[file].readers > 0 => {}
-                None | Some(Cost::Favoured | Cost::Root) => {
+                Some(Cost::Root) => {
                     self.workers[session].cached.touch(file, self.graph[file].content.size);
+                }
+                // It keeps its turn, but no longer counts as room.
+                None | Some(Cost::Favoured) => {
+                    self.workers[session].cached.touch(file, ByteCount::ZERO);
                 }
                 Some(Cost::Recomputable | Cost::Checkpoint) => {}
                 Some(_) => self.evict(session, file),
@@ -146,19 +154,16 @@ impl Core {
         let (mut candidates, mut leaving) = (Vec::new(), ByteCount::ZERO);
         for &file in worker.copies.iter().filter(|file| !in_use.contains(file)) {
             match self.cost_of_evicting(file) {
-                // The oldest goes first, but of those that will be read, the one read last.
-                Some(cost) if self.graph[file].readers > 0 => {
-                    candidates.push((cost, Err(Reverse(file))))
-                }
-                Some(cost) => candidates.push((cost, Ok(file))),
+                Some(cost) => candidates.push((cost, self.turn_to_go(file, cost), file)),
                 None => leaving += footprint(self.graph[file].content.size),
             }
         }
         candidates.sort_unstable();
         let mut spills = Vec::new();
-        for (cost, Ok(file) | Err(Reverse(file))) in candidates {
+        for (cost, _, file) in candidates {
             // What costs the link a read or a write is given up only when there is no other way.
-            let needs_link = matches!(cost, Cost::DurableAndAwaited | Cost::Checkpoint);
+            let needs_link =
+                matches!(cost, Cost::DurableAndAwaited | Cost::Favoured | Cost::Checkpoint);
             let excess = self.excess(session, if needs_link { 1.0 } else { LIVE_SHARE_GOAL });
             if cost == Cost::Checkpoint && excess > leaving {
                 leaving += footprint(self.graph[file].content.size);
@@ -176,6 +181,16 @@ impl Core {
         }
     }
 
+    /// Orders copies of equal cost. The oldest goes first; of those that will be read, the one read
+    /// last; and of cuts, the largest, since another is then nearly as good.
+    fn turn_to_go(&self, file: FileId, cost: Cost) -> u64 {
+        match cost {
+            Cost::Favoured => !self.graph[file.stage].tally.bytes().0,
+            _ if self.graph[file].readers > 0 => !file.stage.0,
+            _ => file.stage.0,
+        }
+    }
+
     /// None while the file is being uploaded.
     fn cost_of_evicting(&self, id: FileId) -> Option<Cost> {
         let (stage, file) = (&self.graph[id.stage], &self.graph[id]);
@@ -185,8 +200,10 @@ impl Core {
         } else if is_root && file.readers == 0 {
             Cost::Root
         } else if !stage.is_live(file) {
-            let is_favoured =
-                stage.favoured_by > 0 && !file.is_durable() && file.holders.len() == 1;
+            let is_favoured = stage.favoured_by > 0
+                && stage.can_be_cut()
+                && !file.is_durable()
+                && file.holders.len() == 1;
             if is_favoured { Cost::Favoured } else { Cost::Deleted }
         } else if !file.is_durable() && !self.graph.is_recomputable(id.stage) {
             Cost::Checkpoint

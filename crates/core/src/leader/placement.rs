@@ -10,12 +10,13 @@ use smallvec::SmallVec;
 use super::{
     Core,
     runs::{Rank, RunState, Urgency},
-    sessions::PROBES_MAX,
 };
 use crate::{ByteCount, Moment, Purpose, SessionId, TaskId};
 
 /// A file with more holders than this is taken to be everywhere.
 const WIDELY_HELD: usize = 4;
+/// How many workers are compared, to find an empty one.
+const PROBES: usize = 8;
 /// How long a new leader waits for workers to say what they are running before it starts anything.
 const ADOPTION_WINDOW: Duration = Duration::from_millis(500);
 /// An attempt that has waited this long behind another is moved, if some worker is idle.
@@ -243,19 +244,12 @@ impl Core {
         Some(pick)
     }
 
-    /// A worker that could take an attempt and passes `test`, if one is soon found.
-    pub(super) fn next_vacant_that(
-        &mut self,
-        test: impl Fn(&Self, SessionId) -> bool,
-    ) -> Option<SessionId> {
-        for vacancy in [Vacancy::FreeSlot, Vacancy::Queue] {
-            for _ in 0..self.vacant(vacancy).len().min(PROBES_MAX) {
-                if let Some(session) = self.take_turn(vacancy).filter(|&pick| test(self, pick)) {
-                    return Some(session);
-                }
-            }
-        }
-        None
+    /// A few workers with a free slot. If there is none and it is `urgent`, a few with a short queue.
+    pub(super) fn some_vacant(&mut self, urgent: bool) -> SmallVec<[SessionId; PROBES]> {
+        let is_any_idle = !self.placement.idle.is_empty();
+        let vacancy = if is_any_idle || !urgent { Vacancy::FreeSlot } else { Vacancy::Queue };
+        let count = self.vacant(vacancy).len().min(PROBES);
+        (0..count).filter_map(|_| self.take_turn(vacancy)).collect()
     }
 
     /// Starts the oldest queued job if a worker has nothing to do, and says whether it did.

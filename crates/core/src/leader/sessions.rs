@@ -30,7 +30,7 @@ const FENCED_MAX: usize = 16;
 /// A longer gap between ticks means that the leader stalled, which no worker is blamed for.
 const TICK_GAP_MAX: Duration = Duration::from_millis(250);
 /// How many workers are looked at to find a suitable one. More would be a scan on a hot path.
-pub(super) const PROBES_MAX: usize = 64;
+const PROBES_MAX: usize = 64;
 
 pub(super) struct Workers {
     /// Every worker that has ever joined, by name.
