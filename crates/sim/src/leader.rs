@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     World,
+    policies::CutsOnly,
     worker::{self, WorkerId},
     world::Happening,
 };
@@ -38,7 +39,11 @@ pub(crate) struct Leader {
 impl World {
     pub(crate) fn elect(&mut self) {
         let epoch = Epoch(self.next_number());
-        let core = Core::recover(Box::new(self.store.clone()), epoch, (self.config.policy)());
+        let mut policy = (self.config.policy)();
+        if !self.config.uses_spare_bandwidth {
+            policy = Box::new(CutsOnly(policy));
+        }
+        let core = Core::recover(Box::new(self.store.clone()), epoch, policy);
         self.trace(|| format!("epoch {epoch} begins"));
         self.leader = Some(Leader {
             core: core.expect("the cluster has been created"),

@@ -49,6 +49,8 @@ pub struct Config {
     pub tick: Duration,
     /// The checkpointer's policy.
     pub policy: PolicyMaker,
+    /// Whether it may save anything but cuts.
+    pub uses_spare_bandwidth: bool,
     /// Whether every live file is checked again whenever an object is deleted.
     pub is_thorough: bool,
     /// Whether to print all that the core hears and does.
@@ -76,6 +78,7 @@ impl Default for Config {
             commit_delay: Duration::from_millis(1)..Duration::from_millis(3),
             tick: Core::TICK,
             policy: policy::shipped,
+            uses_spare_bandwidth: true,
             is_thorough: true,
             is_traced: false,
         }

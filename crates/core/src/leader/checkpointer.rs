@@ -26,6 +26,10 @@ const STAGES_PER_BUDGET_GUESS: u32 = 20;
 /// A file that has kept its path for a budget, or for this long, is taken to be long-lived.
 const LONG_LIVED_AFTER: Duration = Duration::from_secs(60);
 const SPARE_STAGES_MAX: usize = 1024;
+/// A cut that would keep the link for longer than this share of the budget goes in instalments, and
+/// is chosen afresh for each. Otherwise one huge stage could close every other job's gate.
+const INSTALMENTS_PER_BUDGET: u32 = 10;
+const SIZES_REMEMBERED: usize = 64;
 
 pub(super) struct Checkpointer {
     policy: Box<dyn CutPolicy>,
@@ -36,6 +40,7 @@ pub(super) struct Checkpointer {
     /// Jobs whose cut is due, by when their gate would close.
     due: BTreeSet<(Moment, JobId)>,
     pub(super) due_bytes: ByteCount,
+    planned_bytes: ByteCount,
     /// Stages with long-lived files that are not durable.
     spare: BTreeSet<StageId>,
     to_plan: BTreeSet<JobId>,
@@ -55,12 +60,16 @@ pub(super) struct Cutting {
     pub(super) demand: ByteRate,
     stages_finished: u32,
     charges_finished: Duration,
+    /// The sizes of the latest of them.
+    sizes: VecDeque<ByteCount>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum CutState {
     #[default]
     Idle,
+    /// It has chosen a cut of this size, which can wait.
+    Planned(ByteCount),
     Due {
         deadline: Moment,
         bytes: ByteCount,
@@ -82,7 +91,9 @@ struct Chosen {
 }
 
 impl Cutting {
-    pub(super) fn observe_stage(&mut self, charge: Duration) {
+    pub(super) fn observe_stage(&mut self, charge: Duration, size: ByteCount) {
+        self.sizes.truncate(SIZES_REMEMBERED - 1);
+        self.sizes.push_front(size);
         self.stages_finished += 1;
         self.charges_finished = self.charges_finished.saturating_add(charge);
     }
@@ -96,6 +107,7 @@ impl Checkpointer {
             rescues: BTreeSet::new(),
             due: BTreeSet::new(),
             due_bytes: ByteCount::ZERO,
+            planned_bytes: ByteCount::ZERO,
             spare: BTreeSet::new(),
             to_plan: BTreeSet::new(),
             jobs_held: BTreeSet::new(),
@@ -144,7 +156,7 @@ impl Core {
     fn plan_cut(&mut self, job: JobId) {
         let state = self.jobs.open.get(&job).map(|job| job.cutting.state);
         let earlier = match state {
-            Some(CutState::Idle) => None,
+            Some(CutState::Idle | CutState::Planned(_)) => None,
             Some(CutState::Due { deadline, .. }) => Some(deadline),
             _ => return,
         };
@@ -163,19 +175,26 @@ impl Core {
         }
         let Some(Chosen { stages, deadline: Some(_), .. }) = self.choose_cut(job) else { return };
         let files = stages.iter().flat_map(|&id| self.graph[id].files_where(File::can_upload));
-        match self.upload(files.collect(), Reason::Cut(job)) {
+        let mut room = self.link.rate().bytes_in(self.settings.budget / INSTALMENTS_PER_BUDGET);
+        let instalment = files.enumerate().take_while(|&(index, file)| {
+            let has_room = index == 0 || room > ByteCount::ZERO;
+            room -= self.graph[file].content.size;
+            has_room
+        });
+        match self.upload(instalment.map(|(_, file)| file).collect(), Reason::Cut(job)) {
             0 => self.rest(job, Self::TICK),
             objects => self.set_cut_state(job, CutState::Saving { objects, has_failed: false }),
         }
     }
 
-    /// Leaves the job idle. If the gate is holding its tasks and no cut is due that could open it,
+    /// Leaves no cut of the job's due. If the gate is holding its tasks and no cut is due that could open it,
     /// their own outputs are saved, which is always possible and takes no more memory.
     fn choose_cut(&mut self, id: JobId) -> Option<Chosen> {
         self.set_cut_state(id, CutState::Idle);
         let chosen = self.ask_policy(id);
         self.favour(id, chosen.as_ref().map(|chosen| chosen.stages.clone()).unwrap_or_default());
         if let Some(Chosen { cut, .. }) = &chosen {
+            self.set_cut_state(id, CutState::Planned(cut.bytes));
             self.job_mut(id).cutting.demand = ByteRate::of(cut.bytes, cut.relief);
         }
         if chosen.as_ref().is_none_or(|chosen| chosen.deadline.is_none()) {
@@ -201,8 +220,12 @@ impl Core {
             return None;
         }
         let (exposure, is_held) = (ancestry.exposure(), held.is_some());
-        let pipeline = Pipeline { budget, exposure, remaining, stage_charge, is_held, cuts };
-        let link = policy::Link { rate: self.link.rate(), backlog: self.backlog() };
+        let mut stage_sizes = Vec::from(job.cutting.sizes.clone());
+        stage_sizes.sort_unstable();
+        let pipeline =
+            Pipeline { budget, exposure, remaining, stage_charge, stage_sizes, is_held, cuts };
+        let planned = self.checkpointer.planned_bytes;
+        let link = policy::Link { rate: self.link.rate(), backlog: self.backlog(), planned };
         let choice = self.checkpointer.policy.choose(&pipeline, &link)?;
         let slack = if is_held { Duration::ZERO } else { budget.saturating_sub(exposure) };
         Some(Chosen {
@@ -228,13 +251,22 @@ impl Core {
 
     fn set_cut_state(&mut self, job: JobId, state: CutState) {
         let earlier = mem::replace(&mut self.job_mut(job).cutting.state, state);
-        if let CutState::Due { deadline, bytes } = earlier {
-            self.checkpointer.due.remove(&(deadline, job));
-            self.checkpointer.due_bytes -= bytes;
+        let Checkpointer { due, due_bytes, planned_bytes, .. } = &mut self.checkpointer;
+        match earlier {
+            CutState::Planned(bytes) => *planned_bytes -= bytes,
+            CutState::Due { deadline, bytes } => {
+                due.remove(&(deadline, job));
+                *due_bytes -= bytes;
+            }
+            _ => {}
         }
-        if let CutState::Due { deadline, bytes } = state {
-            self.checkpointer.due.insert((deadline, job));
-            self.checkpointer.due_bytes += bytes;
+        match state {
+            CutState::Planned(bytes) => *planned_bytes += bytes,
+            CutState::Due { deadline, bytes } => {
+                due.insert((deadline, job));
+                *due_bytes += bytes;
+            }
+            _ => {}
         }
     }
 

@@ -157,7 +157,7 @@ impl Core {
         let job = &self.jobs.open[&self.graph[task.stage].plan.program().job];
         let what = match job.cutting.state {
             _ if needs_own_checkpoint => "its outputs are durable",
-            CutState::Idle => "its outputs are durable, to keep the budget",
+            CutState::Idle | CutState::Planned(_) => "its outputs are durable, to keep the budget",
             _ => "a cut is durable, to keep the budget",
         };
         let link = match &self.link.failure {

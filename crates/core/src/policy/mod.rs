@@ -1,8 +1,11 @@
 //! The seam for choosing checkpoints. The gate keeps the budget whatever a policy does; a policy
 //! decides only how often the gate has to close, and how many bytes cross the link.
 
+mod foresight;
+
 use std::time::Duration;
 
+use self::foresight::Foresight;
 use crate::{ByteCount, ByteRate};
 
 /// Chooses which cut of a pipeline to save, and when.
@@ -29,6 +32,8 @@ pub struct Pipeline {
     pub remaining: Duration,
     /// A guess at the charge of one of those stages.
     pub stage_charge: Duration,
+    /// The sizes of the stages that it has finished lately, smallest first.
+    pub stage_sizes: Vec<ByteCount>,
     /// Whether the gate is holding one of the job's tasks.
     pub is_held: bool,
     /// The cuts that could be saved now, oldest first. Never empty.
@@ -51,6 +56,8 @@ pub struct Link {
     pub rate: ByteRate,
     /// Bytes that are being uploaded, or are due for other pipelines.
     pub backlog: ByteCount,
+    /// Bytes of the cuts that other pipelines have chosen, and that are not due yet.
+    pub planned: ByteCount,
 }
 
 /// A policy's choice.
@@ -62,17 +69,7 @@ pub struct Choice {
     pub is_due: bool,
 }
 
-/// Tachyon's Edge: whenever the link has room, save the newest files.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Edge;
-
-impl CutPolicy for Edge {
-    fn choose(&self, pipeline: &Pipeline, _link: &Link) -> Option<Choice> {
-        Some(Choice { cut: pipeline.cuts.len() - 1, is_due: true })
-    }
-}
-
-/// The policy that the product runs with.
+/// The policy that the product runs with. Those that it beat are in `regrow-sim`.
 pub fn shipped() -> Box<dyn CutPolicy> {
-    Box::new(Edge)
+    Box::new(Foresight)
 }

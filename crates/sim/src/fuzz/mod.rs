@@ -9,13 +9,14 @@ mod jobs;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
-use regrow_core::{
-    ByteCount, ByteRate, ErrorKind, JobState, RecipeRef, Request, Settings,
-    policy::{self, Edge},
-};
+use regrow_core::{ByteCount, ByteRate, ErrorKind, JobState, RecipeRef, Request, Settings, policy};
 
 use self::clients::Clients;
-use crate::{Behaviour, Config, Health, History, PolicyMaker, WorkerId, World, agenda::Agenda};
+use crate::{
+    Behaviour, Config, Health, History, PolicyMaker, WorkerId, World,
+    agenda::Agenda,
+    policies::{Edge, OldestFirst},
+};
 
 /// After this many, the core may take a task for the killer of its workers.
 const FAULTS_TO_BLAME_A_TASK: u32 = 20;
@@ -68,7 +69,8 @@ fn pick<T: Copy>(random: &mut SmallRng, options: &[T]) -> T {
 }
 
 fn draw_config(seed: u64, random: &mut SmallRng) -> Config {
-    let policies: [PolicyMaker; 2] = [policy::shipped, || Box::new(Edge)];
+    let policies: [PolicyMaker; 4] =
+        [policy::shipped, policy::shipped, || Box::new(Edge), || Box::new(OldestFirst)];
     let delay = Duration::from_micros(pick(random, &[200, 2000, 20_000]));
     Config {
         seed,

@@ -1,7 +1,7 @@
 //! When a queued job starts.
 
 use regrow_core::JobState;
-use regrow_sim::{Config, Work, World, stage};
+use regrow_sim::{Behaviour, Config, Work, World, stage};
 
 use crate::rig::*;
 
@@ -19,9 +19,8 @@ fn the_slots_that_a_trial_leaves_free_do_not_start_every_queued_job() {
 fn a_trial_that_hangs_does_not_keep_other_jobs_queued() {
     let mut world = World::new(Config::default());
     run(&mut world, vec![stage("approved", 1, WORK, vec![])]);
-    let mut hanging = stage("hanging", 100, Work { time: SECOND * 3600, ..WORK }, vec![]);
-    hanging.recipe = regrow_core::RecipeRef::Inline(regrow_sim::Behaviour::Crashing.recipe());
-    world.submit(vec![hanging]);
+    let hanging = stage("hanging", 100, Work { time: SECOND * 3600, ..WORK }, vec![]);
+    world.submit(vec![behaving(Behaviour::Crashing, hanging)]);
 
     let job = world.submit(vec![stage("quick", 1, WORK, vec![])]);
     assert_eq!(world.watch(job, SECOND * 10).state, JobState::Succeeded);

@@ -5,6 +5,11 @@
 //! a task takes a second and writes a mebibyte.
 
 mod admission;
+mod gate;
+mod leader;
+mod lifetimes;
 mod memory;
+mod recipes;
+mod recovery;
 mod rig;
 mod silence;

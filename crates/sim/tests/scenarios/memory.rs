@@ -1,6 +1,6 @@
 //! Living with full memory.
 
-use regrow_core::{ByteCount, Mapping, StageSpec};
+use regrow_core::{ByteCount, JobState, Mapping, StageSpec};
 use regrow_sim::{Config, Work, World, input, stage};
 
 use crate::rig::*;
@@ -61,4 +61,68 @@ fn the_small_results_of_a_shuffle_that_does_not_fit_are_saved_rather_than_regrow
 
     (0..32).for_each(|task| _ = world.read(&format!("/out/part-{task:05}")).unwrap());
     assert_eq!(world.history().rebuilds, []);
+}
+
+#[test]
+fn a_shuffle_of_twice_all_memory_survives_the_loss_of_a_rack() {
+    let mut world = World::new(Config { memory: ByteCount::mib(8), ..Config::default() });
+    let work = Work { bytes: ByteCount::mib(2), ..WORK };
+    let map = StageSpec { outputs: 32, ..stage("map", 32, work, vec![]) };
+    let reduce = stage("reduce", 32, work, vec![input("map", Mapping::Shuffle)]);
+    let job = world.submit(vec![map, kept_in("/out", reduce)]);
+    world.pass_until(SECOND * 600, |world| world.history().tasks_saved >= 36);
+
+    world.rack(0).into_iter().for_each(|worker| world.power_off(worker));
+    assert_eq!(world.await_job(job).state, JobState::Succeeded);
+    (0..32).for_each(|task| _ = world.read(&part("/out", task)).unwrap());
+}
+
+#[test]
+fn a_rebuild_whose_scratch_files_exceed_memory_runs_each_task_once() {
+    let config = Config { workers: 1, slots: 1, memory: ByteCount::mib(4), ..without_cuts() };
+    let mut world = World::new(config);
+    run(&mut world, chain(9, 1, "/out"));
+
+    lose_all_memory(&mut world);
+    world.read(&part("/out", 0)).unwrap();
+    assert_eq!(rebuilds(&world), 9);
+}
+
+#[test]
+fn a_file_that_nobody_waits_for_is_dropped_rather_than_checkpointed() {
+    let config = Config { workers: 1, slots: 1, memory: ByteCount::mib(4), ..without_cuts() };
+    let mut world = World::new(config);
+    run(&mut world, chain(1, 12, "/out"));
+    assert_eq!(world.history().bytes_written, ByteCount::ZERO);
+
+    world.read(&part("/out", 0)).unwrap();
+    assert_eq!(rebuilds(&world), 1);
+}
+
+#[test]
+fn outputs_too_big_for_any_worker_fail_their_job_and_nothing_else() {
+    let mut world = World::new(Config { memory: ByteCount::mib(4), ..Config::default() });
+    let huge = stage("huge", 1, Work { bytes: ByteCount::mib(5), ..WORK }, vec![]);
+    let job = world.submit(vec![kept_in("/huge", huge)]);
+    run(&mut world, chain(3, 2, "/out"));
+
+    let JobState::Failed(failure) = world.await_job(job).state else { panic!("it did not fail") };
+    assert!(failure.error.message.contains("too big for any worker"));
+    assert!(world.stat(&part("/huge", 0)).is_err());
+}
+
+#[test]
+fn room_is_made_before_a_task_is_sent_so_that_it_is_not_made_twice() {
+    let config = Config { workers: 1, slots: 1, memory: ByteCount::mib(20), ..without_cuts() };
+    let mut world = World::new(config);
+    let writing = |mebibytes| Work { bytes: ByteCount::mib(mebibytes), ..WORK };
+    run(&mut world, vec![kept_in("/small", stage("small", 2, writing(1), vec![]))]);
+    let mut stages = chain(6, 1, "/out");
+    for link in &mut stages {
+        link.arguments = stage("", 1, writing(7), vec![]).arguments;
+    }
+    run(&mut world, stages);
+
+    // Deleted files were all that had to go.
+    assert_eq!(world.status().totals.files_evicted, 0);
 }
