@@ -21,10 +21,10 @@ impl CutPolicy for Edge {
     }
 }
 
-/// At four fifths of the budget, save the cut that buys the most exposure per byte.
-pub struct CheapestCut;
+/// The shipped choice of cut, but always at four fifths of the budget.
+pub struct FixedLead;
 
-impl CutPolicy for CheapestCut {
+impl CutPolicy for FixedLead {
     fn choose(&self, pipeline: &Pipeline, _: &Link) -> Option<Choice> {
         let Pipeline { budget, exposure, remaining, is_held, .. } = *pipeline;
         let price = |cut: &Cut| cut.bytes.0 as f64 / cut.relief.as_secs_f64().max(1e-9);

@@ -29,7 +29,6 @@ const SPARE_STAGES_MAX: usize = 1024;
 /// A cut that would keep the link for longer than this share of the budget goes in instalments, and
 /// is chosen afresh for each. Otherwise one huge stage could close every other job's gate.
 const INSTALMENTS_PER_BUDGET: u32 = 10;
-const SIZES_REMEMBERED: usize = 64;
 
 pub(super) struct Checkpointer {
     policy: Box<dyn CutPolicy>,
@@ -60,8 +59,6 @@ pub(super) struct Cutting {
     pub(super) demand: ByteRate,
     stages_finished: u32,
     charges_finished: Duration,
-    /// The sizes of the latest of them.
-    sizes: VecDeque<ByteCount>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -91,9 +88,7 @@ struct Chosen {
 }
 
 impl Cutting {
-    pub(super) fn observe_stage(&mut self, charge: Duration, size: ByteCount) {
-        self.sizes.truncate(SIZES_REMEMBERED - 1);
-        self.sizes.push_front(size);
+    pub(super) fn observe_stage(&mut self, charge: Duration) {
         self.stages_finished += 1;
         self.charges_finished = self.charges_finished.saturating_add(charge);
     }
@@ -220,10 +215,7 @@ impl Core {
             return None;
         }
         let (exposure, is_held) = (ancestry.exposure(), held.is_some());
-        let mut stage_sizes = Vec::from(job.cutting.sizes.clone());
-        stage_sizes.sort_unstable();
-        let pipeline =
-            Pipeline { budget, exposure, remaining, stage_charge, stage_sizes, is_held, cuts };
+        let pipeline = Pipeline { budget, exposure, remaining, stage_charge, is_held, cuts };
         let planned = self.checkpointer.planned_bytes;
         let link = policy::Link { rate: self.link.rate(), backlog: self.backlog(), planned };
         let choice = self.checkpointer.policy.choose(&pipeline, &link)?;

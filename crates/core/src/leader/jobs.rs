@@ -174,7 +174,7 @@ impl Core {
         let id = self.graph[stage].plan.program().job;
         self.close_stage(stage);
         let job = self.jobs.open.get_mut(&id).expect("an open stage's job is open");
-        job.cutting.observe_stage(charge, self.graph[stage].tally.bytes());
+        job.cutting.observe_stage(charge);
         job.open_stages -= 1;
         if job.open_stages == 0 {
             self.end_job(id, JobState::Succeeded);

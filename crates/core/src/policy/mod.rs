@@ -1,11 +1,11 @@
 //! The seam for choosing checkpoints. The gate keeps the budget whatever a policy does; a policy
 //! decides only how often the gate has to close, and how many bytes cross the link.
 
-mod foresight;
+mod cheapest;
 
 use std::time::Duration;
 
-use self::foresight::Foresight;
+use self::cheapest::CheapestCut;
 use crate::{ByteCount, ByteRate};
 
 /// Chooses which cut of a pipeline to save, and when.
@@ -32,8 +32,6 @@ pub struct Pipeline {
     pub remaining: Duration,
     /// A guess at the charge of one of those stages.
     pub stage_charge: Duration,
-    /// The sizes of the stages that it has finished lately, smallest first.
-    pub stage_sizes: Vec<ByteCount>,
     /// Whether the gate is holding one of the job's tasks.
     pub is_held: bool,
     /// The cuts that could be saved now, oldest first. Never empty.
@@ -71,5 +69,5 @@ pub struct Choice {
 
 /// The policy that the product runs with. Those that it beat are in `regrow-sim`.
 pub fn shipped() -> Box<dyn CutPolicy> {
-    Box::new(Foresight)
+    Box::new(CheapestCut)
 }

@@ -11,7 +11,7 @@ use regrow_core::{
 
 pub use self::scenario::Scenario;
 use self::workload::Job;
-use crate::{Config, History, World, agenda::Agenda, policies::GateOnly};
+use crate::{Config, History, PolicyMaker, World, agenda::Agenda, policies::GateOnly};
 
 const RACK_OUTAGE: Duration = Duration::from_secs(3600);
 const SAMPLES_PER_BUDGET: u32 = 5;
@@ -80,6 +80,11 @@ impl Scenario {
         let mut config = Config { policy: || Box::new(GateOnly), ..self.config.clone() };
         config.settings.budget *= 1000;
         Self { config, rack_loss: None, ..self.clone() }
+    }
+
+    /// The same under another policy.
+    pub fn under(&self, policy: PolicyMaker) -> Self {
+        Self { config: Config { policy, ..self.config.clone() }, ..self.clone() }
     }
 
     /// Runs until every job has ended. The oracle checks every promise on the way.

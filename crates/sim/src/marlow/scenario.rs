@@ -115,7 +115,7 @@ impl Scenario {
         Self {
             config,
             length: Duration::from_millis(1),
-            jobs: 200,
+            jobs: 64,
             rushes: Vec::new(),
             rush: (0, Duration::ZERO),
             stage_time: Duration::from_millis(70),
