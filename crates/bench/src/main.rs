@@ -7,6 +7,7 @@ mod audit;
 mod cluster;
 mod demo;
 mod machine;
+mod marlow;
 mod metadata;
 mod no_store;
 mod outcome;
@@ -39,6 +40,8 @@ enum Command {
     Recovery(recovery::Arguments),
     /// More live data than memory, bursts, and a shuffle that does not fit and loses a rack
     Pressure(pressure::Arguments),
+    /// The brief's day in the simulator, under each policy for choosing checkpoints
+    Marlow(marlow::Arguments),
     /// The coordinators as they fill with 50 million files: rate, latency, size and failover
     Metadata(metadata::Arguments),
     /// Up to a thousand real nodes, which then lose 12% of their workers and their leader
@@ -56,6 +59,7 @@ fn main() -> ExitCode {
         Command::Sandbox(arguments) => sandbox::run(&arguments),
         Command::Recovery(arguments) => machine::until_interrupted(recovery::run(arguments)),
         Command::Pressure(arguments) => machine::until_interrupted(pressure::run(arguments)),
+        Command::Marlow(arguments) => marlow::run(&arguments),
         Command::Metadata(arguments) => machine::until_interrupted(metadata::run(arguments)),
         Command::Scale(arguments) => machine::until_interrupted(scale::run(arguments)),
         Command::Demo => machine::until_interrupted(demo::run()),
