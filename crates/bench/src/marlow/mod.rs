@@ -34,13 +34,19 @@ const POLICIES: [(&str, PolicyMaker); 4] = [
 ];
 
 /// How long the variations on the day are. Each has one rush.
-const VARIATION_HOURS: u32 = 3;
+const VARIATION_HOURS: u32 = 2;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// The seed of the workload
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Run only this case: day, no_loss, plain, stages_60s, equal_sizes, impossible or one_machine
+    #[arg(long)]
+    only: Option<String>,
+    /// Run only this many of the policies, the shipped one first
+    #[arg(long, default_value_t = POLICIES.len() as u8, value_parser = clap::value_parser!(u8).range(1..))]
+    policies: u8,
     /// The folder to draw marlow.svg in
     #[arg(long, default_value = "target/marlow")]
     plots: PathBuf,
@@ -59,8 +65,8 @@ struct Case {
 
 /// What came of one policy in one case.
 struct Figures {
+    /// In order. That of a job which did not end is infinite.
     slowdowns: Vec<f64>,
-    failed_jobs: usize,
     worst_exposure_over_budget: f64,
     bytes_over_optimum: f64,
     held_share: f64,
@@ -72,6 +78,7 @@ fn cases(seed: u64) -> Vec<Case> {
     let mut plain = Scenario { has_shuffles: false, ..calm.clone() };
     plain.config.uses_spare_bandwidth = false;
     let short = calm.clone().shortened(VARIATION_HOURS);
+    let short = Scenario { overtime: Duration::from_secs(12 * 3600), ..short };
     let stages_of =
         |seconds| Scenario { stage_time: Duration::from_secs(seconds), ..short.clone() };
     let equal = Scenario { size_sigma: 0.0, ..short.clone() };
@@ -80,15 +87,18 @@ fn cases(seed: u64) -> Vec<Case> {
         case("day", "The day, with a rack lost in the first rush", day, 4),
         case("no_loss", "The day, with no failure", calm, 2),
         case("plain", "The day as plain chains, with no spare-bandwidth saves", plain, 2),
-        case("stages_60s", "Three hours of 60 s stages", stages_of(60), 2),
-        case("equal_sizes", "Three hours of stages of equal size", equal, 2),
-        case("impossible", "Three hours of an impossible load: 120 s stages", stages_of(120), 1),
+        case("stages_60s", "Two hours of 60 s stages", stages_of(60), 2),
+        case("equal_sizes", "Two hours of stages of equal size", equal, 2),
+        case("impossible", "Two hours of an impossible load: 120 s stages", stages_of(120), 1),
         case("one_machine", "The scale of `pipelines`", Scenario::one_machine(seed), 4),
     ]
 }
 
 pub(crate) fn run(arguments: &Arguments) -> Result<()> {
-    let cases = cases(arguments.seed);
+    let mut cases = cases(arguments.seed);
+    cases.retain(|case| arguments.only.as_ref().is_none_or(|only| only == case.key));
+    ensure!(!cases.is_empty(), "there is no such case; see --help");
+    cases.iter_mut().for_each(|case| case.policies = case.policies.min(arguments.policies.into()));
     let mut scenarios = Vec::new();
     for case in &cases {
         scenarios.push(case.scenario.unprotected());
@@ -97,7 +107,7 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
     announce(&format!("{} simulations, {} at a time", scenarios.len(), arguments.threads));
     let mut outcomes = run_all(&scenarios, arguments.threads).into_iter();
 
-    let mut results = serde_json::Map::new();
+    let mut results = json!({});
     let mut failed_jobs = 0;
     for case in &cases {
         let own: Vec<_> = outcomes.by_ref().take(1 + case.policies).collect();
@@ -110,8 +120,8 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
             let path = plot::draw(&arguments.plots, &case.scenario, &named)?;
             println!("Exposure, backlog and memory over the day are drawn in {}.", path.display());
         }
-        failed_jobs += figures.iter().map(|figures| figures.failed_jobs).sum::<usize>();
-        results.insert(case.key.to_owned(), figures[0].to_json());
+        failed_jobs += own.iter().map(|outcome| outcome.jobs_failed).sum::<usize>();
+        results[case.key] = figures[0].to_json();
     }
     let headline = json!({
         "worst_exposure_over_budget": results["day"]["worst_exposure_over_budget"],
@@ -155,6 +165,7 @@ fn print_case(case: &Case, outcomes: &[Outcome], figures: &[Figures]) {
             format!("{:.2}", figures.bytes_over_optimum),
             format!("{:.2}%", 100.0 * figures.held_share),
             queued.unwrap_or(0).to_string(),
+            outcome.job_times.iter().filter(|time| time.is_none()).count().to_string(),
             outcome.history.rebuilds.len().to_string(),
         ]
     };
@@ -168,6 +179,7 @@ fn print_case(case: &Case, outcomes: &[Outcome], figures: &[Figures]) {
         "/ optimum",
         "tasks held",
         "most queued",
+        "unfinished",
         "reruns",
     ];
     let rows = POLICIES.iter().zip(outcomes).zip(figures).map(row).collect();
@@ -185,13 +197,14 @@ fn terabytes(bytes: ByteCount) -> f64 {
 impl Figures {
     fn of(case: &Case, outcome: &Outcome, unprotected: &Outcome) -> Self {
         let times = outcome.job_times.iter().zip(&unprotected.job_times);
-        let mut slowdowns: Vec<_> =
-            times.filter_map(|(time, base)| Some((*time)?.div_duration_f64((*base)?))).collect();
+        let mut slowdowns: Vec<_> = times
+            .map(|(time, base)| Some((*time)?.div_duration_f64((*base)?)))
+            .map(|it| it.unwrap_or(f64::INFINITY))
+            .collect();
         slowdowns.sort_by(f64::total_cmp);
         let exposure = outcome.samples.iter().map(|sample| sample.exposure).max();
         let (history, budget) = (&outcome.history, case.scenario.config.settings.budget);
         Self {
-            failed_jobs: outcome.job_times.len() - slowdowns.len(),
             slowdowns,
             worst_exposure_over_budget: exposure.unwrap_or_default().div_duration_f64(budget),
             bytes_over_optimum: history.bytes_written.0 as f64 / outcome.optimum.0 as f64,

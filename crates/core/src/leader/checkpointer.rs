@@ -25,6 +25,9 @@ use crate::{
 const STAGES_PER_BUDGET_GUESS: u32 = 20;
 /// A file that has kept its path for a budget, or for this long, is taken to be long-lived.
 const LONG_LIVED_AFTER: Duration = Duration::from_secs(60);
+/// Looking at every held job takes an exact walk for each, so it is done only this often. A job
+/// whose own cut is saved does not wait for that.
+const RECHECKS_PER_BUDGET: u32 = 50;
 const SPARE_STAGES_MAX: usize = 1024;
 /// A cut that would keep the link for longer than this share of the budget goes in instalments, and
 /// is chosen afresh for each. Otherwise one huge stage could close every other job's gate.
@@ -47,6 +50,7 @@ pub(super) struct Checkpointer {
     pub(super) jobs_held: BTreeSet<JobId>,
     pub(super) held_bytes: ByteCount,
     pub(super) has_new_checkpoints: bool,
+    next_recheck: Moment,
 }
 
 /// One job's dealings with the checkpointer.
@@ -108,6 +112,7 @@ impl Checkpointer {
             jobs_held: BTreeSet::new(),
             held_bytes: ByteCount::ZERO,
             has_new_checkpoints: false,
+            next_recheck: Moment::default(),
         }
     }
 
@@ -307,7 +312,11 @@ impl Core {
     /// A checkpoint made for another reason may have brought a held task within the budget, and a
     /// task that has been held for too long must fail.
     pub(super) fn recheck_gate(&mut self) {
+        if self.now < self.checkpointer.next_recheck {
+            return;
+        }
         if mem::take(&mut self.checkpointer.has_new_checkpoints) || self.link.failure.is_some() {
+            self.checkpointer.next_recheck = self.now + self.settings.budget / RECHECKS_PER_BUDGET;
             for job in self.checkpointer.jobs_held.clone() {
                 self.open_gate(job, false);
             }

@@ -19,9 +19,12 @@ const SAMPLES_PER_BUDGET: u32 = 5;
 /// What came of a scenario.
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
-    /// The time from each job's submission to its end, in the order of submission. None if it failed.
+    /// The time from each job's submission to its end, in the order of submission. None if it failed
+    /// or did not end in time.
     pub job_times: Vec<Option<Duration>>,
-    /// When the last job ended.
+    /// How many jobs failed.
+    pub jobs_failed: usize,
+    /// When the last job ended, or the run was stopped.
     pub length: Duration,
     /// The fewest bytes that could have kept all jobs within the budget.
     pub optimum: ByteCount,
@@ -87,7 +90,7 @@ impl Scenario {
         Self { config: Config { policy, ..self.config.clone() }, ..self.clone() }
     }
 
-    /// Runs until every job has ended. The oracle checks every promise on the way.
+    /// Runs until every job has ended, or time is up. The oracle checks every promise on the way.
     pub fn run(&self) -> Outcome {
         let jobs = workload::draw(self);
         let optimum = jobs.iter().map(|job| job.optimum(self.config.settings.budget)).sum();
@@ -121,7 +124,8 @@ impl Day<'_> {
             self.steps.add(start + at, Step::LoseRack);
             self.steps.add(start + at + RACK_OUTAGE, Step::RestoreRack);
         }
-        while self.jobs_left > 0 {
+        while self.jobs_left > 0 && self.world.now() < self.scenario.length + self.scenario.overtime
+        {
             let limit = self.steps.next_time().expect("a sample is always due");
             if let Some((id, answer)) = self.world.next_answer(limit) {
                 self.on_answer(id, answer);
@@ -166,6 +170,7 @@ impl Day<'_> {
             (Some(index), Ok(Response::Job(info))) if info.state.is_final() => {
                 let time = (info.state == JobState::Succeeded).then_some(info.elapsed);
                 self.outcome.job_times[index] = time;
+                self.outcome.jobs_failed += usize::from(time.is_none());
                 self.jobs_left -= 1;
                 let at = self.world.now() + self.scenario.output_life;
                 self.steps.add(at, Step::RemoveOutputs(index, info.id));

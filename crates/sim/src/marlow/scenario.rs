@@ -15,6 +15,8 @@ pub struct Scenario {
     pub config: Config,
     /// For how long ordinary jobs keep coming.
     pub length: Duration,
+    /// How long after that the run is stopped, if jobs are left.
+    pub overtime: Duration,
     /// How many come in that time, at random.
     pub jobs: u32,
     /// When each rush starts.
@@ -66,6 +68,7 @@ impl Scenario {
         Self {
             config,
             length: seconds(86_400),
+            overtime: seconds(4 * 3600),
             jobs: 1680,
             rushes: vec![seconds(20_000), seconds(60_000)],
             rush: (160, seconds(300)),
@@ -115,6 +118,7 @@ impl Scenario {
         Self {
             config,
             length: Duration::from_millis(1),
+            overtime: Duration::from_secs(600),
             jobs: 64,
             rushes: Vec::new(),
             rush: (0, Duration::ZERO),
