@@ -4,16 +4,21 @@ The first baseline is commit `fe352d26f6328a78d0adb05570f00a3af425dfcb`. Its tas
 but are not pinned, and its checkpointer is Edge.
 
 The machine is a 32-core VM running nothing else (AMD EPYC, 125 GiB, Linux 6.18). Each row is one
-whole `./dev bench pipelines` with its defaults. Add later commits below.
+`./dev bench pipelines` with its defaults; a dash is a run left out with `--only`. Add later commits
+below.
 
 | commit | what it is | seed | jobs an hour: no store | system tmpfs | regrow | rack lost | share | share_rack_loss | share_of_system_tmpfs | wrong | failed |
 |---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | `fe352d2` | namespaces, not pinned; Edge | 790736946 | 4716 | 3722 | 3544 | 3013 | 0.752 | 0.639 | 0.952 | 0 | 0 |
 | `fe352d2` | the same, on a busier host | 2016633305 | 3956 | 3010 | 2616 | 2527 | 0.661 | 0.639 | 0.869 | 0 | 0 |
+| `5d5970e` | not pinned; new admission, placement and eviction | 101 | 3759 | - | 2698 | - | 0.718 | - | - | 0 | 0 |
+| `cbbd775` | its child: every task pinned | 101 | 3828 | - | 2537 | 2489 | 0.663 | 0.650 | - | 0 | 0 |
+| `5d5970e` | not pinned | 102 | 3874 | - | 2763 | - | 0.713 | - | - | 0 | 0 |
+| `cbbd775` | pinned | 102 | 3815 | - | 2517 | 2585 | 0.660 | 0.678 | - | 0 | 0 |
 
 ## Reading the first two rows
 
-They are the only two that were made. The VM's host has other tenants: the VM's cores waited for the
+They are the only two that were made of that commit. The VM's host has other tenants: the VM's cores waited for the
 host's for 3 s in all during the first, and for 116 s during the second, of some 9,000 s of CPU. So
 the first is the cleaner one. The seeds differ too, and two rows cannot tell which of the two moved
 `share` by 0.09. That `share_rack_loss` agrees to three places is no evidence that it is that steady.
@@ -42,3 +47,28 @@ and the second right after the first.
 
 Reading the final outputs back, which is not timed in the shares, rebuilt some 2,500 tasks even when
 no rack had been lost.
+
+## The price of pinning
+
+Pinning, with the trials and the keeping of runtimes that came in the same commit, lowered `share` by
+0.055 and 0.053, or about 7.5% (two runs each, timed alternately on one machine). Most of it is system
+time, which rose from 16% of the machine to 22%: about 7 ms a task, where a pinned launch on its own
+costs 3 ms more than one in namespaces only. Compare `cbbd775` with `5d5970e` and not with the first
+baseline, from which `5d5970e` differs in admission, placement and eviction.
+
+| | 101: not pinned | pinned | pinned, rack lost | 102: not pinned | pinned | pinned, rack lost |
+|---|--:|--:|--:|--:|--:|--:|
+| time | 85.4 s | 90.8 s | 92.6 s | 83.4 s | 91.5 s | 89.1 s |
+| time with no store | 61.3 s | 60.2 s | 60.2 s | 59.5 s | 60.4 s | 60.4 s |
+| CPU % user / system / idle | 72 / 16 / 12 | 68 / 22 / 9 | 67 / 22 / 11 | 71 / 16 / 13 | 67 / 22 / 11 | 66 / 21 / 13 |
+| tasks saved | 29704 | 29704 | 29704 | 28916 | 28916 | 28916 |
+| tasks held at the gate | 1564 | 1515 | 1244 | 1489 | 1549 | 1435 |
+| bytes checkpointed | 26.2 GiB | 28.4 GiB | 28.8 GiB | 25.5 GiB | 28.0 GiB | 27.1 GiB |
+| bytes fetched | 100.9 GiB | 92.6 GiB | 85.9 GiB | 94.6 GiB | 97.7 GiB | 87.8 GiB |
+| files evicted | 1595 | 1467 | 1552 | 1345 | 1392 | 1427 |
+| files lost | 0 | 0 | 60 | 0 | 0 | 110 |
+| tasks rebuilt | 0 | 0 | 120 | 0 | 0 | 149 |
+
+The VM's cores waited for the host's for 21 s and 14 s of some 4,500 s of CPU when not pinned, and for
+39 s and 78 s of some 7,500 s when pinned. With seed 102 the run that lost a rack was faster than the
+one that did not, so a difference of 0.02 in a share is within the noise.

@@ -33,6 +33,19 @@ once; only a refusal pays for up to seven more runs, to name the cause.
 The native runs may use several cores. In early experiments the launch cost 7.7 ms more than native,
 a pipeline 2.9 times as much, and pandas 3.6.
 
+The same benchmark, run once at `cbbd775` on a 32-core AMD EPYC VM that ran nothing else:
+
+| | native | namespaces only | pinned | slowdown |
+|---|---|---|---|---|
+| a small C program | 1.22 | 1.98 | 4.94 | +3.7 ms (the bar is 5) |
+| copying 1 GiB | 263 | 250 | 256 | 0.97 (the bar is 1.1) |
+| `cut \| sort \| uniq`, a million rows | 317 | 318 | 556 | 1.75 |
+| pandas, the same rows | 613 | 615 | 1,244 | 2.03 |
+| DuckDB, the same rows | 320 | 351 | 491 | 1.53 |
+
+Both bars are met, but the launch costs twice what it did on the busy Intel machine; we have not found
+out why. What pinning costs the main benchmark is in [baseline.md](baseline.md).
+
 ## No thread waits in the kernel
 The early launcher let a thread block for real and read `/proc` to decide that it had. That guess was
 wrong in 11 of 1,500 runs, and its repair was "evidence, not proof". Here the tracer serves futexes,
