@@ -8,7 +8,7 @@ mod records;
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    mem,
+    iter, mem,
     ops::Bound,
 };
 
@@ -130,15 +130,14 @@ impl Catalog {
                 Some((last, _)) if page.len() == limit => [&last[..], &[0]].concat(),
                 _ => end.to_vec(),
             };
-            let mut merged: BTreeMap<_, _> = page.into_iter().collect();
             let range = (Bound::Included(&start[..]), Bound::Excluded(&page_end[..]));
+            let mut page = page.into_iter().peekable();
             for (key, unapplied) in self.overlay.range::<[u8], _>(range) {
-                match &unapplied.value {
-                    Some(value) => merged.insert(key.clone(), value.clone()),
-                    None => merged.remove(key),
-                };
+                found.extend(iter::from_fn(|| page.next_if(|(stored, _)| stored < key)));
+                page.next_if(|(stored, _)| stored == key);
+                found.extend(unapplied.value.clone().map(|value| (key.clone(), value)));
             }
-            found.extend(merged);
+            found.extend(page);
             start = page_end;
         }
         found.truncate(limit);

@@ -32,13 +32,14 @@ pub(crate) struct Graph {
     /// The recipes that are quarantined, and why.
     pub(crate) quarantined: BTreeMap<RecipeId, String>,
     bytes_pinned: ByteCount,
+    files_loaded: u64,
     settings: Settings,
 }
 
 impl Graph {
     pub(crate) fn new(settings: Settings, quarantined: BTreeMap<RecipeId, String>) -> Self {
         let (stages, rota) = Default::default();
-        Self { stages, rota, quarantined, bytes_pinned: ByteCount::ZERO, settings }
+        Self { stages, rota, quarantined, bytes_pinned: ByteCount::ZERO, files_loaded: 0, settings }
     }
 
     pub(crate) fn stage(&self, id: StageId) -> Option<&Stage> {
@@ -89,6 +90,11 @@ impl Graph {
         self.bytes_pinned
     }
 
+    /// How many files have been read from the catalog so far, as a measure of that work.
+    pub(crate) fn files_loaded(&self) -> u64 {
+        self.files_loaded
+    }
+
     /// Makes a stage resident. False if there is no such stage, or it has been collected.
     pub(crate) fn load(&mut self, catalog: &Catalog, id: StageId, now: Moment) -> bool {
         if self.stages.contains_key(&id) {
@@ -104,6 +110,7 @@ impl Graph {
             if stage.status.has_lineage {
                 wanted.extend(stage.plan.parents());
             }
+            self.files_loaded += 1 + stage.tally.files;
             loaded.insert(id, stage);
         }
         loaded.into_values().for_each(|stage| self.insert(stage));

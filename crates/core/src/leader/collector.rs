@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// About how many files one batch collects at most.
-const FILES_PER_BATCH: u64 = 20_000;
+const FILES_PER_BATCH: u64 = 4096;
 /// How many resident stages each tick looks at.
 const STAGES_PER_TICK: usize = 512;
 /// How long a stage that could leave RAM stays there, in case it is asked for again.
@@ -42,6 +42,10 @@ impl Collector {
     /// Something has changed that may leave part of a stage unneeded.
     pub(super) fn review(&mut self, stage: StageId) {
         self.to_review.insert(stage);
+    }
+
+    pub(super) fn is_behind(&self) -> bool {
+        !self.to_review.is_empty()
     }
 
     pub(super) fn delete_object(&mut self, object: ObjectId) {

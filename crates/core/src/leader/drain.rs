@@ -59,7 +59,7 @@ impl Core {
             };
             let left: Vec<_> = worker.copies.iter().copied().filter(is_only_here).collect();
             let is_done = left.is_empty() && worker.attempts.is_empty() && worker.held.is_empty();
-            if is_done && !self.workers.may_yet_report() {
+            if is_done && worker.is_inventory_taken && !self.workers.may_yet_report() {
                 self.retire(session);
             } else {
                 self.hand_over(session, &left[..left.len().min(HAND_OVERS_MAX)]);

@@ -12,6 +12,7 @@ mod dispatch;
 mod drain;
 mod eviction;
 mod explain;
+mod inventory;
 mod jobs;
 mod link;
 mod namespace;
@@ -57,11 +58,13 @@ pub struct Core {
     jobs: jobs::Jobs,
     runs: runs::Runs,
     workers: sessions::Workers,
+    inventories: inventory::Inventories,
     placement: placement::Placement,
     checkpointer: checkpointer::Checkpointer,
     link: link::Link,
     collector: collector::Collector,
     clients: requests::Clients,
+    removals: namespace::Removals,
     timers: BTreeMap<(Moment, u64), Timer>,
     totals: Totals,
     actions: Vec<Action>,
@@ -109,6 +112,8 @@ impl Core {
             recipes: Default::default(),
             jobs: Default::default(),
             runs: Default::default(),
+            inventories: Default::default(),
+            removals: Default::default(),
             placement: Default::default(),
             clients: Default::default(),
             timers: BTreeMap::new(),
@@ -142,6 +147,7 @@ impl Core {
     /// Makes the decisions that are best made once for many events, and gives all the output
     /// since the last call, if there is any.
     pub fn take_batch(&mut self) -> Option<Batch> {
+        self.continue_inventories();
         self.regrow_lost_files();
         self.run_checkpointer();
         self.collect_garbage();
@@ -156,6 +162,12 @@ impl Core {
         }
         let (number, writes) = self.catalog.take_writes();
         Some(Batch { number, writes, actions: mem::take(&mut self.actions) })
+    }
+
+    /// Whether it has put work off so as not to delay a batch. If so, [`Core::take_batch`] is worth
+    /// calling again without waiting for an event.
+    pub fn is_behind(&self) -> bool {
+        self.inventories.is_behind() || self.collector.is_behind()
     }
 
     fn on_tick(&mut self) {

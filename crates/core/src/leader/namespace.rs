@@ -58,6 +58,32 @@ impl Claims {
     }
 }
 
+/// How far the removal of each of a few prefixes has come: no path that starts with the first
+/// string sorts before the second. The store is slow to step over keys that were just deleted, so
+/// starting each page from the top would make a large removal quadratic.
+#[derive(Default)]
+pub(super) struct Removals(Vec<(String, FilePath)>);
+
+impl Removals {
+    const PREFIXES_MAX: usize = 16;
+
+    fn take(&mut self, prefix: &str) -> Option<FilePath> {
+        let at = self.0.iter().position(|(removing, _)| removing == prefix)?;
+        Some(self.0.remove(at).1)
+    }
+
+    fn note(&mut self, prefix: &str, last_removed: FilePath) {
+        if self.0.len() == Self::PREFIXES_MAX {
+            self.0.remove(0);
+        }
+        self.0.push((prefix.to_owned(), last_removed));
+    }
+
+    fn on_new_path(&mut self, path: &str) {
+        self.0.retain(|(prefix, last)| !path.starts_with(prefix) || path > last.as_str());
+    }
+}
+
 impl Core {
     /// The file that a path names, made resident.
     pub(super) fn resolve(&mut self, path: &FilePath) -> Result<FileId> {
@@ -151,7 +177,11 @@ impl Core {
             let why = format!("{prefix:?} is not a prefix within a bucket, such as /bucket/");
             return Err(ErrorKind::Invalid.because(why));
         }
-        let names = self.names(prefix, None, page_size(limit));
+        let after = self.removals.take(prefix);
+        let names = self.names(prefix, after.as_ref().map(FilePath::as_str), page_size(limit));
+        if let Some((last, _)) = names.get(page_size(limit) - 1) {
+            self.removals.note(prefix, last.clone());
+        }
         for (_, NameRecord { file, .. }) in &names {
             self.load(file.stage);
             self.remove_name(*file);
@@ -164,6 +194,7 @@ impl Core {
         if let Some(path) = self.graph[file.stage].plan.path_of(file) {
             let record = NameRecord { file, size: self.graph[file].content.size };
             self.catalog.put(keys::name(&path), &record);
+            self.removals.on_new_path(&path);
         }
     }
 

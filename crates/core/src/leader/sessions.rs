@@ -63,6 +63,10 @@ pub(super) struct Worker {
     pub(super) is_doubted: bool,
     /// It last served another cluster, so its inventory means nothing here.
     is_foreign: bool,
+    /// It has sent all of its inventory, though some of that may still be waiting to be taken.
+    has_sent_inventory: bool,
+    /// None of it is.
+    pub(super) is_inventory_taken: bool,
     pub(super) memory_used: ByteCount,
     pub(super) copies: FxHashSet<FileId>,
     pub(super) copy_bytes: ByteCount,
@@ -168,6 +172,8 @@ impl Worker {
             silence: Duration::ZERO,
             is_doubted: false,
             is_foreign,
+            has_sent_inventory: false,
+            is_inventory_taken: false,
             memory_used: ByteCount::ZERO,
             copies: FxHashSet::default(),
             copy_bytes: ByteCount::ZERO,
@@ -195,17 +201,19 @@ impl Core {
         match report {
             Report::Hello(_) => self.end_session(session),
             Report::Gained(_) if worker.is_foreign => {}
+            Report::Gained(copies) if worker.has_sent_inventory => {
+                copies.into_iter().for_each(|copy| self.accept_copy(session, copy));
+            }
             Report::Gained(copies) => {
                 let name = &self.workers[session].info.peer.name;
                 if self.workers.unreported.contains(name) {
                     self.workers.unreported_silence = Duration::ZERO;
                 }
-                copies.into_iter().for_each(|copy| self.accept_copy(session, copy));
+                self.on_inventory(session, copies);
             }
             Report::InventoryDone => {
-                worker.is_foreign = false;
-                let name = worker.info.peer.name.clone();
-                self.stop_expecting(&name);
+                (worker.is_foreign, worker.has_sent_inventory) = (false, true);
+                self.on_inventory_done(session);
             }
             Report::Alive { memory_used } => {
                 worker.memory_used = memory_used;
@@ -295,7 +303,7 @@ impl Core {
             self.end_session(session);
         }
         self.workers.unreported_silence += gap;
-        if self.workers.unreported_silence > timeout {
+        if self.workers.unreported_silence > timeout && !self.inventories.is_behind() {
             for name in self.workers.unreported.clone() {
                 if self.workers.session_of(&name).is_none() {
                     self.set_standing(&name, Standing::Lost);
@@ -303,6 +311,13 @@ impl Core {
                 self.stop_expecting(&name);
             }
         }
+    }
+
+    pub(super) fn finish_inventory(&mut self, session: SessionId) {
+        let Some(worker) = self.workers.get_mut(session) else { return };
+        worker.is_inventory_taken = true;
+        let name = worker.info.peer.name.clone();
+        self.stop_expecting(&name);
     }
 
     fn stop_expecting(&mut self, name: &str) {
