@@ -9,6 +9,7 @@ mod admission;
 mod config;
 mod disk;
 mod leader;
+mod listen;
 mod membership;
 mod node;
 mod peer;
@@ -16,17 +17,8 @@ mod retention;
 mod service;
 mod types;
 
-use std::{sync::Arc, time::Duration};
-
 use anyhow::Context;
-use regrow_proto::{
-    Token,
-    control::{CoordinatorServer, MESSAGE_BYTES_MAX, Require},
-};
-use tonic::{
-    service::interceptor::InterceptedService,
-    transport::{Server, server::TcpIncoming},
-};
+use regrow_proto::Token;
 
 pub use config::{Config, Tuning};
 
@@ -53,24 +45,9 @@ pub async fn run_tuned(config: Config, tuning: Tuning) -> anyhow::Result<()> {
     let node = Node::new(config, address, token, disk).await?;
 
     tokio::select! {
-        result = serve(&node, listener) => result,
+        result = listen::run(&node, listener) => result,
         result = admission::run(&node) => result,
         result = leader::run(&node) => result,
         result = retention::run(&node, tuning.log_retention) => result,
     }
-}
-
-async fn serve(node: &Arc<Node>, listener: tokio::net::TcpListener) -> anyhow::Result<()> {
-    let require = Require(node.token.clone());
-    let control = CoordinatorServer::new(service::Control(node.clone()))
-        .max_decoding_message_size(MESSAGE_BYTES_MAX);
-    Server::builder()
-        // Only to free the connections of dead machines: the core judges who is lost.
-        .http2_keepalive_interval(Some(Duration::from_secs(30)))
-        .http2_keepalive_timeout(Some(Duration::from_secs(30)))
-        .add_service(InterceptedService::new(control, require.clone()))
-        .add_service(InterceptedService::new(peer::server(node.clone()), require))
-        .serve_with_incoming(TcpIncoming::from(listener).with_nodelay(Some(true)))
-        .await
-        .context("the coordinator's server stopped")
 }

@@ -121,6 +121,7 @@ impl<'a> Office<'a> {
                     self.advance_clock();
                     arrived.drain(..).for_each(|input| self.take(input));
                 }
+                () = tokio::task::yield_now(), if has_room && self.core.is_behind() => {}
             }
             if let Some(batch) = self.core.take_batch() {
                 self.gather(batch);
