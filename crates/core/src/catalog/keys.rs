@@ -5,8 +5,7 @@ use std::marker::PhantomData;
 
 use super::records::*;
 use crate::{
-    Checkpoint, ContentHash, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response,
-    StageId, TaskId,
+    ContentHash, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response, StageId, TaskId,
 };
 
 /// The key of a record of type `T`, or a prefix of such keys.
@@ -134,18 +133,10 @@ pub(crate) fn task(id: TaskId) -> Key<TaskRecord> {
     Key::new(b'S', &[&id.stage.0.to_be_bytes(), &[2], &id.index.to_be_bytes()])
 }
 
-pub(crate) fn checkpoint(id: FileId) -> Key<Checkpoint> {
-    file_part(id, 3)
-}
-
-/// Marks a file that had a path and no longer has.
-pub(crate) fn removed(id: FileId) -> Key<()> {
-    file_part(id, 4)
-}
-
-fn file_part<T>(id: FileId, part: u8) -> Key<T> {
-    let (stage, task, output) = (id.stage.0, id.task, id.output);
-    Key::new(b'S', &[&stage.to_be_bytes(), &[part], &task.to_be_bytes(), &output.to_be_bytes()])
+/// The record that starts with the fate of `first`.
+pub(crate) fn fates(first: FileId) -> Key<Fates> {
+    let (stage, task, output) = (first.stage.0, first.task, first.output);
+    Key::new(b'S', &[&stage.to_be_bytes(), &[3], &task.to_be_bytes(), &output.to_be_bytes()])
 }
 
 /// Which of a stage's records a key is.
@@ -153,8 +144,7 @@ pub(crate) enum StagePart {
     Plan,
     Status,
     Task { index: u32 },
-    Checkpoint { task: u32, output: u32 },
-    Removed { task: u32, output: u32 },
+    Fates { task: u32, output: u32 },
 }
 
 impl StagePart {
@@ -165,8 +155,7 @@ impl StagePart {
             0 => Self::Plan,
             1 => Self::Status,
             2 => Self::Task { index: number(10) },
-            3 => Self::Checkpoint { task: number(10), output: number(14) },
-            4 => Self::Removed { task: number(10), output: number(14) },
+            3 => Self::Fates { task: number(10), output: number(14) },
             part => unreachable!("no key has stage part {part}"),
         }
     }

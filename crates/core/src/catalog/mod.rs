@@ -7,7 +7,7 @@ pub(crate) mod keys;
 mod records;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, btree_map::Entry},
     iter, mem,
     ops::Bound,
 };
@@ -21,17 +21,17 @@ use crate::{Moment, Store, Write};
 pub(crate) struct Catalog {
     store: Box<dyn Store>,
     overlay: BTreeMap<Vec<u8>, Unapplied>,
-    /// The batch that writes go into now, and the keys written in it.
+    /// The batch that writes go into now, and the last write to each key in it.
     batch: u64,
-    written: Vec<Vec<u8>>,
-    /// Earlier batches that the store does not have yet, oldest first.
-    in_log: VecDeque<(u64, Vec<Vec<u8>>)>,
+    written: Vec<Write>,
     /// No entry of the expiry index is before this. It saves scanning over deleted entries.
     expired_through: Moment,
 }
 
 struct Unapplied {
     batch: u64,
+    /// Where it is among its batch's writes.
+    position: usize,
     value: Option<Vec<u8>>,
 }
 
@@ -50,7 +50,6 @@ impl Catalog {
             overlay: BTreeMap::new(),
             batch: 1,
             written: Vec::new(),
-            in_log: VecDeque::new(),
             expired_through: Moment::default(),
         }
     }
@@ -145,9 +144,16 @@ impl Catalog {
     }
 
     fn write(&mut self, key: Vec<u8>, value: Option<Vec<u8>>) {
-        let earlier = self.overlay.insert(key.clone(), Unapplied { batch: self.batch, value });
-        if earlier.is_none_or(|earlier| earlier.batch != self.batch) {
-            self.written.push(key);
+        let (batch, position) = (self.batch, self.written.len());
+        match self.overlay.entry(key) {
+            Entry::Occupied(mut earlier) if earlier.get().batch == batch => {
+                self.written[earlier.get().position].value.clone_from(&value);
+                earlier.get_mut().value = value;
+            }
+            entry => {
+                self.written.push(Write { key: entry.key().clone(), value: value.clone() });
+                entry.insert_entry(Unapplied { batch, position, value });
+            }
         }
     }
 
@@ -157,26 +163,14 @@ impl Catalog {
 
     /// Closes the current batch, and gives its number and its writes.
     pub(crate) fn take_writes(&mut self) -> (u64, Vec<Write>) {
-        let (number, keys) = (self.batch, mem::take(&mut self.written));
-        let write =
-            |key: &Vec<u8>| Write { key: key.clone(), value: self.overlay[key].value.clone() };
-        let writes = keys.iter().map(write).collect();
-        if !keys.is_empty() {
-            self.in_log.push_back((number, keys));
-        }
         self.batch += 1;
-        (number, writes)
+        (self.batch - 1, mem::take(&mut self.written))
     }
 
     /// The store has every batch up to `number`.
     pub(crate) fn applied(&mut self, number: u64) {
-        while let Some((batch, keys)) = self.in_log.pop_front_if(|(batch, _)| *batch <= number) {
-            for key in keys {
-                if self.overlay.get(&key).is_some_and(|unapplied| unapplied.batch == batch) {
-                    self.overlay.remove(&key);
-                }
-            }
-        }
+        // The overlay holds only a few commits, and one pass is cheaper than a search for each key.
+        self.overlay.retain(|_, unapplied| unapplied.batch > number);
     }
 }
 

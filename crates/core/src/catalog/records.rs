@@ -5,13 +5,13 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ByteCount, ClusterId, Content, ContentHash, FileId, FilePath, Incarnation, JobId, JobState,
-    Keep, Limits, Moment, Naming, Recipe, RecipeId, Seed, Settings, StageId, StageInfo, WorkerInfo,
-    graph::Edge,
+    ByteCount, Checkpoint, ClusterId, Content, ContentHash, FileId, FilePath, Incarnation, JobId,
+    JobState, Keep, Limits, Moment, Naming, Recipe, RecipeId, Seed, Settings, StageId, StageInfo,
+    WorkerInfo, graph::Edge,
 };
 
 /// The version of the records and their keys.
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
@@ -160,6 +160,18 @@ pub(crate) struct StageStatus {
     /// The most of its tasks that are known to have run at once.
     pub(crate) width: u32,
 }
+
+/// What has become of a file since it was saved.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fate {
+    /// It had a path, and no longer has.
+    pub(crate) is_removed: bool,
+    pub(crate) checkpoint: Option<Checkpoint>,
+}
+
+/// The fates of up to [`FATES_PER_RECORD`] outputs of one task, in order.
+pub(crate) type Fates = Vec<Fate>;
+pub(crate) const FATES_PER_RECORD: u32 = 16;
 
 /// A saved task.
 #[derive(Serialize, Deserialize)]

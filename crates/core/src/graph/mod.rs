@@ -7,11 +7,12 @@
 mod cuts;
 mod edge;
 mod exposure;
+mod fates;
 mod stage;
 mod width;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::{Index, IndexMut},
 };
 
@@ -33,13 +34,23 @@ pub(crate) struct Graph {
     pub(crate) quarantined: BTreeMap<RecipeId, String>,
     bytes_pinned: ByteCount,
     files_loaded: u64,
+    /// The first file of each record of fates that has changed since it was last written.
+    unsaved_fates: BTreeSet<FileId>,
     settings: Settings,
 }
 
 impl Graph {
     pub(crate) fn new(settings: Settings, quarantined: BTreeMap<RecipeId, String>) -> Self {
-        let (stages, rota) = Default::default();
-        Self { stages, rota, quarantined, bytes_pinned: ByteCount::ZERO, files_loaded: 0, settings }
+        let (stages, rota, unsaved_fates) = Default::default();
+        Self {
+            stages,
+            rota,
+            quarantined,
+            bytes_pinned: ByteCount::ZERO,
+            files_loaded: 0,
+            unsaved_fates,
+            settings,
+        }
     }
 
     pub(crate) fn stage(&self, id: StageId) -> Option<&Stage> {
@@ -76,11 +87,18 @@ impl Graph {
         self.stage(id.stage).is_some_and(|stage| stage.file(id).is_some_and(|f| stage.is_live(f)))
     }
 
-    /// The one way to change a file, which keeps the totals right.
+    /// The one way to change a file, which keeps the totals and the catalog right.
     pub(crate) fn update<T>(&mut self, id: FileId, change: impl FnOnce(&mut File) -> T) -> T {
         let stage = self.stages.get_mut(&id.stage).expect("only resident files change");
         self.bytes_pinned -= stage.tally.bytes_pinned();
-        let result = stage.update(id, change);
+        let result = stage.update(id, |file| {
+            let before = (file.is_named, file.is_durable());
+            let result = change(file);
+            if before != (file.is_named, file.is_durable()) {
+                self.unsaved_fates.insert(fates::first_in_record(id));
+            }
+            result
+        });
         self.bytes_pinned += stage.tally.bytes_pinned();
         result
     }
@@ -168,16 +186,12 @@ fn read_stage(catalog: &Catalog, id: StageId, now: Moment) -> Option<Stage> {
     let entries = catalog.scan_all(&keys::stage(id));
     let [(_, plan), (_, status), ..] = &entries[..] else { return None };
     let mut stage = Stage::new(id, decode(plan), decode(status), now);
-    let file = |task, output| FileId { stage: id, task, output };
     for (key, value) in &entries {
         match StagePart::of(key) {
             StagePart::Plan | StagePart::Status => {}
             StagePart::Task { index } => stage.save_task(index, &decode(value)),
-            StagePart::Checkpoint { task, output } => {
-                stage.update(file(task, output), |file| file.checkpoint = Some(decode(value)));
-            }
-            StagePart::Removed { task, output } => {
-                stage.update(file(task, output), |file| file.is_named = false);
+            StagePart::Fates { task, output } => {
+                fates::restore(&mut stage, FileId { stage: id, task, output }, decode(value));
             }
         }
     }

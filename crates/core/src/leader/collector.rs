@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use super::Core;
 use crate::{
-    Command, FileId, Moment, Naming, ObjectId, StageId, TaskId,
+    Command, FileId, Moment, ObjectId, StageId, TaskId,
     catalog::{Catalog, keys},
 };
 
@@ -99,13 +99,9 @@ impl Core {
     }
 
     fn collect(&mut self, id: StageId) {
-        let has_paths = self.graph[id].plan.naming != Naming::Unnamed;
         for file in self.graph[id].files_where(|_| true) {
             self.drop_all_copies(file);
             self.release_checkpoint(file);
-            if has_paths {
-                self.catalog.delete(keys::removed(file));
-            }
             if file.output == 0 {
                 self.catalog.delete(keys::task(TaskId { stage: id, index: file.task }));
             }
@@ -113,6 +109,7 @@ impl Core {
         if let Some(program) = &self.graph[id].plan.program {
             self.count_stages(program.recipe, -1);
         }
+        self.graph.delete_fates(&mut self.catalog, id);
         self.catalog.delete(keys::plan(id));
         self.catalog.delete(keys::status(id));
         self.graph.unload(id);
@@ -122,7 +119,6 @@ impl Core {
         let Some(checkpoint) = self.graph.update(file, |file| file.checkpoint.take()) else {
             return;
         };
-        self.catalog.delete(keys::checkpoint(file));
         if self.catalog.count(keys::object(checkpoint.object), -1) == 0 {
             self.collector.delete_object(checkpoint.object);
         }
@@ -160,6 +156,7 @@ impl Core {
 
     /// The background work that no event sets off. It visits the resident stages in turn.
     pub(super) fn sweep(&mut self) {
+        self.graph.save_fates(&mut self.catalog);
         for id in self.graph.next_to_visit(STAGES_PER_TICK) {
             let stage = &self.graph[id];
             if stage.is_idle()

@@ -259,7 +259,6 @@ impl Core {
     pub(super) fn record_checkpoint(&mut self, file: FileId, checkpoint: Checkpoint) {
         let was_available = self.graph[file].is_available();
         self.graph.update(file, |file| file.checkpoint = Some(Box::new(checkpoint)));
-        self.catalog.put(keys::checkpoint(file), &checkpoint);
         self.catalog.count(keys::object(checkpoint.object), 1);
         self.announce(Fact::Durable { file });
         self.checkpointer.has_new_checkpoints = true;

@@ -154,6 +154,7 @@ impl Core {
         self.place_runs();
         self.make_room();
         self.send_deletions();
+        self.graph.save_fates(&mut self.catalog);
         if self.catalog.has_writes() {
             self.counters.now = self.now;
             self.catalog.put(keys::counters(), &self.counters);

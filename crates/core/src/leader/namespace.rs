@@ -202,9 +202,10 @@ impl Core {
     pub(super) fn remove_name(&mut self, file: FileId) {
         let path = self.graph[file.stage].plan.path_of(file).expect("a named file has a path");
         self.catalog.delete(keys::name(&path));
-        self.catalog.put(keys::removed(file), &());
         self.graph.update(file, |file| file.is_named = false);
-        self.fail_reads(file, &ErrorKind::NotFound.because(format!("{path} has been removed")));
+        if self.graph[file].readers > 0 {
+            self.fail_reads(file, &ErrorKind::NotFound.because(format!("{path} has been removed")));
+        }
         self.on_unwanted(file);
         self.collector.review(file.stage);
     }
