@@ -56,6 +56,7 @@ pub fn run(mut config: Config) -> anyhow::Result<()> {
     data.spawn(server.listen(socket));
 
     let control = Builder::new_current_thread().enable_all().build()?;
+    crate::memory::unmap_start_up_code();
     let why = control.block_on(until_told_to_exit(worker.clone()))?;
     tracing::info!(why, "the worker is exiting");
     worker.reset(None);

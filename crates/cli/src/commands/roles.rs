@@ -125,6 +125,7 @@ impl Coordinator {
     pub(crate) fn run(self) -> Result<()> {
         let config = configure(self.node.config.as_deref(), &self)?;
         become_node();
+        crate::allocator::use_mimalloc();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(regrow_coordinator::run(config))
     }

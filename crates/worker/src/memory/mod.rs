@@ -1,11 +1,13 @@
 //! The memory tier: a private tmpfs, the files in it, and who may use how much of it.
 
+mod code;
 mod copy;
 mod janitor;
 mod mount;
 mod room;
 mod tmpfs;
 
+pub(crate) use code::unmap_start_up_code;
 pub(crate) use copy::{Draft, FileCopy};
 pub(crate) use mount::Mounts;
 pub(crate) use room::{Reservation, Room, Ticket};

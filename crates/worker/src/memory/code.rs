@@ -1,0 +1,29 @@
+//! Unmaps the code that a worker needed only to start.
+//!
+//! One binary plays every role, and the kernel maps its pages sixteen at a time, so parsing flags
+//! and running RocksDB's initializers leave megabytes resident that a worker never touches again.
+
+use std::{ffi::c_void, ops::Range};
+
+use rustix::mm::{Advice, madvise};
+
+/// Whatever is used again is mapped again, from the page cache.
+pub(crate) fn unmap_start_up_code() {
+    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
+    for range in maps.lines().filter_map(never_written) {
+        // SAFETY: these pages are the same as their file's, so they read the same afterwards.
+        let _ = unsafe { madvise(range.start as *mut c_void, range.len(), Advice::LinuxDontNeed) };
+    }
+}
+
+/// The addresses of a file's code, or of the constants at its start. Its other read-only mappings
+/// may hold relocations.
+fn never_written(line: &str) -> Option<Range<usize>> {
+    let [range, access, offset, _, _, path, ..] = line.split_whitespace().collect::<Vec<_>>()[..]
+    else {
+        return None;
+    };
+    let is_as_in_file = access == "r-xp" || access == "r--p" && offset == "00000000";
+    let (start, end) = range.split_once('-').filter(|_| is_as_in_file && path.starts_with('/'))?;
+    Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+}
