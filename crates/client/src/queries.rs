@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use regrow_core::{
-    ClusterStatus, Entry, Explanation, FileInfo, FilePath, Lineage, Page, Recipe, RecipeInfo,
-    Request, Response, Result,
+    ClusterStatus, Entry, Explanation, FileInfo, FilePath, Lineage, ObjectId, Page, Recipe,
+    RecipeInfo, RecordedCheckpoint, Request, Response, Result,
 };
 
 use crate::{
@@ -40,6 +40,34 @@ impl Client {
             Response::Entries(page) => Ok(page),
             other => Err(unexpected(&other)),
         }
+    }
+
+    /// Every checkpoint that is recorded.
+    pub fn list_checkpoints(&self) -> BoxStream<'static, Result<RecordedCheckpoint>> {
+        let client = self.clone();
+        paged(move |after| {
+            let client = client.clone();
+            async move {
+                match client.call(Request::ListCheckpoints { after }).await? {
+                    Response::Checkpoints(page) => Ok(page),
+                    other => Err(unexpected(&other)),
+                }
+            }
+        })
+    }
+
+    /// Every object that is recorded, and how many checkpoints it is kept for.
+    pub fn list_objects(&self) -> BoxStream<'static, Result<(ObjectId, u32)>> {
+        let client = self.clone();
+        paged(move |after| {
+            let client = client.clone();
+            async move {
+                match client.call(Request::ListObjects { after }).await? {
+                    Response::Objects(page) => Ok(page),
+                    other => Err(unexpected(&other)),
+                }
+            }
+        })
     }
 
     /// Removes a path.

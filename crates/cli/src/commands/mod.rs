@@ -1,5 +1,6 @@
 //! The command line: its grammar and help, and which module carries out each command.
 
+mod check;
 mod cluster;
 mod exit;
 mod files;
@@ -130,6 +131,8 @@ enum ClientCommand {
     Job(jobs::Command),
     /// Move everything off a worker, and retire it
     Drain(operate::Drain),
+    /// Check that every checkpoint which the metadata records is in durable storage
+    Check(check::Check),
     /// Add, remove or replace a coordinator
     #[command(subcommand)]
     Members(members::Command),
@@ -182,6 +185,7 @@ impl ClientCommand {
             Self::Submit(submit) => submit.run(client, format).await,
             Self::Job(command) => command.run(client, format).await,
             Self::Drain(drain) => drain.run(client).await,
+            Self::Check(check) => check.run(client, format).await,
             Self::Members(command) => command.run(client, format).await,
         }
     }

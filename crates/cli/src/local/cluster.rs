@@ -191,6 +191,11 @@ impl Cluster {
         self.plan.addresses(Role::Coordinator)
     }
 
+    /// Where its durable storage is.
+    pub fn storage(&self) -> regrow_durable::Target {
+        node_config::storage(&self.plan)
+    }
+
     /// The token that every connection presents.
     pub fn token(&self) -> Result<Token> {
         Ok(Token::read(&self.folder.token())?)

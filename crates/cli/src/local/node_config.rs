@@ -56,7 +56,7 @@ pub(super) fn of_clients(folder: &Folder, plan: &Plan) -> regrow_client::Config 
     }
 }
 
-fn storage(plan: &Plan) -> Target {
+pub(super) fn storage(plan: &Plan) -> Target {
     let bundled = || Target::bundled(format!("http://{}", plan.addresses(Role::Durable).concat()));
     plan.options.storage.clone().unwrap_or_else(bundled)
 }

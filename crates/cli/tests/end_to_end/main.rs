@@ -6,6 +6,7 @@
 
 mod bad_input;
 mod by_hand;
+mod check;
 mod failures;
 mod files;
 mod harness;

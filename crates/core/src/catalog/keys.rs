@@ -5,7 +5,8 @@ use std::marker::PhantomData;
 
 use super::records::*;
 use crate::{
-    ContentHash, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response, StageId, TaskId,
+    ContentHash, Epoch, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response, StageId,
+    TaskId,
 };
 
 /// The key of a record of type `T`, or a prefix of such keys.
@@ -93,6 +94,15 @@ pub(crate) fn object(id: ObjectId) -> Key<u32> {
     Key::new(b'O', &[&id.epoch.0.to_be_bytes(), &id.sequence.to_be_bytes()])
 }
 
+/// The object whose key has this after its tag.
+pub(crate) fn object_of(untagged: &[u8]) -> ObjectId {
+    ObjectId { epoch: Epoch(number_at(untagged, 0)), sequence: number_at(untagged, 8) }
+}
+
+fn number_at(key: &[u8], at: usize) -> u64 {
+    u64::from_be_bytes(*key[at..].first_chunk().expect("the key holds a number there"))
+}
+
 pub(crate) fn ticket(id: ObjectId) -> Key<TicketRecord> {
     Key::new(b'T', &[&id.epoch.0.to_be_bytes(), &id.sequence.to_be_bytes()])
 }
@@ -119,6 +129,11 @@ pub(super) fn expiring_key(expiry: &[u8]) -> &[u8] {
 /// of [`StagePart`].
 pub(crate) fn stage(id: StageId) -> Key<()> {
     Key::new(b'S', &[&id.0.to_be_bytes()])
+}
+
+/// The stage that this is the key of a record of.
+pub(crate) fn stage_of(key: &[u8]) -> StageId {
+    StageId(number_at(key, 1))
 }
 
 pub(crate) fn plan(id: StageId) -> Key<StagePlan> {

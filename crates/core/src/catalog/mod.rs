@@ -110,9 +110,19 @@ impl Catalog {
         after: Option<&Key<T>>,
         limit: usize,
     ) -> Vec<(Vec<u8>, T)> {
-        let start = after.map(|after| [&after.bytes[..], &[0]].concat()).unwrap_or_default();
-        let entries = self.scan_bytes(start.max(prefix.bytes.clone()), &prefix.end(), limit);
+        let entries = self.scan_raw(prefix, after.map(|after| &after.bytes[..]), limit);
         entries.into_iter().map(|(key, value)| (key[1..].to_vec(), decode(&value))).collect()
+    }
+
+    /// Up to `limit` raw entries whose keys start with `prefix` and come after `after`.
+    pub(crate) fn scan_raw<T>(
+        &self,
+        prefix: &Key<T>,
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let start = after.map(|after| [after, &[0]].concat()).unwrap_or_default();
+        self.scan_bytes(start.max(prefix.bytes.clone()), &prefix.end(), limit)
     }
 
     /// The raw entries whose keys start with `prefix`.

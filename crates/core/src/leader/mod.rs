@@ -20,6 +20,7 @@ mod placement;
 mod plan;
 mod reads;
 mod recipes;
+mod records;
 mod recovery;
 mod requests;
 mod results;

@@ -65,6 +65,8 @@ impl Core {
             Request::CancelJob { job } => self.cancel_job(job)?,
             Request::Lineage { path } => self.lineage(&path)?,
             Request::Explain { path } => self.explain(&path)?,
+            Request::ListCheckpoints { after } => self.list_checkpoints(after.as_deref())?,
+            Request::ListObjects { after } => self.list_objects(after.as_deref())?,
             Request::Status => Response::Status(Box::new(self.status())),
         };
         Ok(Some(response))

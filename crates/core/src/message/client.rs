@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage, RecipeInfo};
+use super::{
+    ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage, RecipeInfo, RecordedCheckpoint,
+};
 use crate::{
     ByteCount, Checkpoint, Content, FileId, FilePath, JobId, JobSpec, ObjectId, Peer, Recipe,
     RequestToken, Source,
@@ -59,6 +61,11 @@ pub enum Request {
     Drain { worker: String, wait: Duration },
     /// Describes the cluster. Gives [`Response::Status`].
     Status,
+    /// Every checkpoint that is recorded, by file. Gives [`Response::Checkpoints`].
+    ListCheckpoints { after: Option<String> },
+    /// Every object that is recorded, and how many checkpoints it is kept for.
+    /// Gives [`Response::Objects`].
+    ListObjects { after: Option<String> },
 }
 
 impl Request {
@@ -87,6 +94,8 @@ pub enum Response {
     Lineage(Lineage),
     Explanation(Box<Explanation>),
     Status(Box<ClusterStatus>),
+    Checkpoints(Page<RecordedCheckpoint>),
+    Objects(Page<(ObjectId, u32)>),
 }
 
 /// Part of a listing.

@@ -8,7 +8,7 @@ mod worker;
 pub use client::{Located, Page, Request, Response, UploadTicket};
 pub use views::{
     CheckpointStatus, ClusterStatus, Entry, Explanation, FileInfo, JobFailure, JobInfo, JobState,
-    Lineage, LineageStage, RecipeInfo, StageInfo, Totals, WorkerStatus,
+    Lineage, LineageStage, RecipeInfo, RecordedCheckpoint, StageInfo, Totals, WorkerStatus,
 };
 pub use worker::{
     AttemptKey, AttemptResult, Command, Hello, Input, Outcome, Purpose, Report, Success, TaskSpec,

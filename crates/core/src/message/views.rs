@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::WorkerInfo;
 use crate::{
-    ByteCount, ByteRate, ClusterId, Content, Epoch, Error, FileId, FilePath, JobId, Recipe,
-    RecipeId, RecipeState, Settings, StageId,
+    ByteCount, ByteRate, Checkpoint, ClusterId, Content, Epoch, Error, FileId, FilePath, FileRef,
+    JobId, Recipe, RecipeId, RecipeState, Settings, StageId,
 };
 
 /// One line of a listing.
@@ -32,6 +32,17 @@ pub struct FileInfo {
     pub exposure: Duration,
     /// The names of the workers that hold a copy.
     pub holders: Vec<String>,
+}
+
+/// A checkpoint, as the catalog has it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordedCheckpoint {
+    /// The file that it is of.
+    pub file: FileRef,
+    /// Where it is.
+    pub checkpoint: Checkpoint,
+    /// Whether its object is recorded too. If not, the collector will take that for an orphan.
+    pub is_counted: bool,
 }
 
 /// A registered recipe.

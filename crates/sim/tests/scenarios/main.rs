@@ -11,5 +11,6 @@ mod lifetimes;
 mod memory;
 mod recipes;
 mod recovery;
+mod metadata;
 mod rig;
 mod silence;
