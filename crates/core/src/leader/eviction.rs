@@ -16,6 +16,9 @@ const LIVE_SHARE_MAX: f64 = 0.9;
 const LIVE_SHARE_GOAL: f64 = 0.8;
 /// A file that is this many times smaller than its inputs is checkpointed before it is dropped.
 const SHRINKAGE_WORTH_SAVING: f64 = 2.0;
+/// How many [`Cached`] copies one look passes over. The next goes on from there. Without a limit, a
+/// worker whose cache holds only copies worth keeping would have all of them visited for each task.
+const PASSED_OVER_MAX: usize = 32;
 /// How long a worker's word that it is short holds good. It repeats it sooner than this.
 const SHORTAGE_LIFE: Duration = Duration::from_millis(300);
 /// How long to leave a worker's copies alone after a look at all of them freed too little.
@@ -126,8 +129,12 @@ impl Core {
 
     /// The usual case, which looks only at the copies that it drops.
     fn evict_cached(&mut self, session: SessionId) {
-        for _ in 0..self.workers[session].cached.footprints.len() {
-            if self.excess(session, CACHED_SHARE_MAX) == ByteCount::ZERO {
+        let before = self.workers[session].cached.footprints.len();
+        for looked_at in 0..before {
+            let passed_over = looked_at + self.workers[session].cached.footprints.len() - before;
+            if passed_over >= PASSED_OVER_MAX
+                || self.excess(session, CACHED_SHARE_MAX) == ByteCount::ZERO
+            {
                 return;
             }
             let Some(file) = self.workers[session].cached.take_oldest() else { return };
