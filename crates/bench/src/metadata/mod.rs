@@ -39,7 +39,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) async fn run(Arguments { files, workers, window }: Arguments) -> Result<()> {
-    let rig = Rig::start(files, workers, window).await?;
+    let rig = Rig::start(workers, window).await?;
     let mut sizes = Vec::new();
     for size in SIZES_ON_THE_WAY.into_iter().filter(|&size| size < files) {
         let growth = grow(&rig, size).await?;

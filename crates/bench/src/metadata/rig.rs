@@ -30,9 +30,8 @@ use crate::{
 
 /// Half of the rate that the coordinators are meant to sustain.
 pub(super) const HALF_LOAD: Churn = Churn { outputs: OUTPUTS, files_per_s: Some(25_000.0) };
-/// The workers' memory holds this share of the files: those that are not durable, and a cache.
-const MEMORY_SHARE: f64 = 0.33;
-const WORKER_MEMORY_MIN: ByteCount = ByteCount::gib(256);
+/// All the workers' memory: a third of 50 million files, for those that are not durable and a cache.
+const MEMORY: ByteCount = ByteCount(16_500_000 * MEAN_FILE_SIZE.0);
 /// So high that the stand-in for storage alone sets the pace of checkpoints.
 const DURABLE_RATE: ByteRate = ByteRate(20_000_000_000_000);
 const WARM_UP: Duration = Duration::from_secs(3);
@@ -77,7 +76,7 @@ pub(super) struct Bulk {
 }
 
 impl Rig {
-    pub(super) async fn start(files: u64, workers: u32, window: Duration) -> Result<Self> {
+    pub(super) async fn start(workers: u32, window: Duration) -> Result<Self> {
         processes::raise_descriptor_limit()?;
         let scratch = Scratch::new_in(&std::env::temp_dir())?;
         let options = Options {
@@ -90,11 +89,11 @@ impl Rig {
         cluster.kill(&[cluster.role(Role::Worker), cluster.role(Role::Durable)].concat())?;
         let (addresses, token) = (cluster.coordinators(), cluster.token()?);
         let (storage, observed) = <(Arc<Storage>, Arc<Observed>)>::default();
-        let memory = MEAN_FILE_SIZE.scaled(files as f64 * MEMORY_SHARE / f64::from(workers));
+        let memory = ByteCount(MEMORY.0 / u64::from(workers));
         let mut stand_ins = JoinSet::new();
         for number in 0..workers {
             let coordinators = Coordinators::new(addresses.clone(), token.clone());
-            let (memory, storage) = (memory.max(WORKER_MEMORY_MIN), storage.clone());
+            let storage = storage.clone();
             stand_ins
                 .spawn(StandIn::new(number, memory, coordinators, storage, observed.clone()).run());
         }
