@@ -152,7 +152,7 @@ fn run_all(scenarios: &[Scenario], threads: usize) -> Vec<Outcome> {
 
 fn print_case(case: &Case, outcomes: &[Outcome], figures: &[Figures]) {
     let (jobs, written) = (outcomes[0].job_times.len(), outcomes[0].totals.bytes_saved);
-    println!("\n{}: {jobs} jobs write {:.0} TB.", case.title, terabytes(written));
+    println!("\n{}: {jobs} jobs write {}.", case.title, decimal(written));
     let row = |(((name, _), outcome), figures): ((&(&str, _), &Outcome), &Figures)| {
         let queued = outcome.samples.iter().map(|sample| sample.jobs_queued).max();
         vec![
@@ -161,7 +161,7 @@ fn print_case(case: &Case, outcomes: &[Outcome], figures: &[Figures]) {
             format!("{:.2}", figures.slowdown(0.5)),
             format!("{:.2}", figures.slowdown(0.99)),
             format!("{:.2}", figures.slowdown(1.0)),
-            format!("{:.2}", terabytes(outcome.history.bytes_written)),
+            decimal(outcome.history.bytes_written),
             format!("{:.2}", figures.bytes_over_optimum),
             format!("{:.2}%", 100.0 * figures.held_share),
             queued.unwrap_or(0).to_string(),
@@ -175,7 +175,7 @@ fn print_case(case: &Case, outcomes: &[Outcome], figures: &[Figures]) {
         "slowdown p50",
         "p99",
         "worst",
-        "TB saved",
+        "saved",
         "/ optimum",
         "tasks held",
         "most queued",
@@ -190,8 +190,9 @@ fn print_case(case: &Case, outcomes: &[Outcome], figures: &[Figures]) {
         .for_each(|warning| println!("At its worst, status said: {warning}"));
 }
 
-fn terabytes(bytes: ByteCount) -> f64 {
-    bytes.0 as f64 / 1e12
+/// In the brief's units.
+fn decimal(bytes: ByteCount) -> String {
+    bytesize::ByteSize(bytes.0).display().si().to_string()
 }
 
 impl Figures {

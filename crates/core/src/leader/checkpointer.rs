@@ -59,7 +59,7 @@ pub(super) struct Cutting {
     pub(super) state: CutState,
     /// The stages of the cut last chosen, which are kept in memory if they can be.
     favoured: Vec<StageId>,
-    /// The link rate that this job would take up, going by that cut.
+    /// The link rate that this job would take up, going by its last cut that was due.
     pub(super) demand: ByteRate,
     stages_finished: u32,
     charges_finished: Duration,
@@ -193,9 +193,12 @@ impl Core {
         self.set_cut_state(id, CutState::Idle);
         let chosen = self.ask_policy(id);
         self.favour(id, chosen.as_ref().map(|chosen| chosen.stages.clone()).unwrap_or_default());
-        if let Some(Chosen { cut, .. }) = &chosen {
+        if let Some(Chosen { cut, deadline, .. }) = &chosen {
             self.set_cut_state(id, CutState::Planned(cut.bytes));
-            self.job_mut(id).cutting.demand = ByteRate::of(cut.bytes, cut.relief);
+            // One that can wait is chosen from few, and is far dearer than the one that will be saved.
+            if deadline.is_some() {
+                self.job_mut(id).cutting.demand = ByteRate::of(cut.bytes, cut.relief);
+            }
         }
         if chosen.as_ref().is_none_or(|chosen| chosen.deadline.is_none()) {
             self.checkpointer.write_through.extend(&self.jobs.open[&id].held);

@@ -31,6 +31,9 @@ struct Run {
     faults: u32,
 }
 
+type Harm = fn(&mut World, WorkerId);
+type Cure = fn(WorkerId) -> Step;
+
 enum Step {
     Act,
     Send(Box<Request>),
@@ -140,23 +143,22 @@ impl Run {
             1 | 2 => self.world.rack(one.0 / self.world.config.rack_size),
             _ => vec![one],
         };
-        let (harm, cure): (fn(&mut World, WorkerId), fn(WorkerId) -> Step) =
-            match self.random.random_range(0..12) {
-                0 | 1 => (World::kill, Step::Restart),
-                2 => (World::power_off, Step::Restart),
-                3 | 4 => (World::pause, Step::Heal),
-                5 | 6 => (World::cut_off, Step::Heal),
-                7..=9 => return self.world.lose_leader(outage / 4),
-                10 => {
-                    let healths = [Health::Slow(0.05), Health::Failing, Health::Absent];
-                    self.world.set_durable_health(pick(&mut self.random, &healths));
-                    return self.within(outage, Step::HealDurable);
-                }
-                _ => {
-                    self.send(Request::Drain { worker: one.to_string(), wait: outage });
-                    return self.within(outage * 2, Step::Restart(one));
-                }
-            };
+        let (harm, cure): (Harm, Cure) = match self.random.random_range(0..12) {
+            0 | 1 => (World::kill, Step::Restart),
+            2 => (World::power_off, Step::Restart),
+            3 | 4 => (World::pause, Step::Heal),
+            5 | 6 => (World::cut_off, Step::Heal),
+            7..=9 => return self.world.lose_leader(outage / 4),
+            10 => {
+                let healths = [Health::Slow(0.05), Health::Failing, Health::Absent];
+                self.world.set_durable_health(pick(&mut self.random, &healths));
+                return self.within(outage, Step::HealDurable);
+            }
+            _ => {
+                self.send(Request::Drain { worker: one.to_string(), wait: outage });
+                return self.within(outage * 2, Step::Restart(one));
+            }
+        };
         for victim in victims {
             harm(&mut self.world, victim);
             self.within(outage, cure(victim));

@@ -63,3 +63,21 @@ fn a_load_that_the_link_cannot_protect_is_slowed_and_told_what_would_suffice() {
         assert_eq!(world.await_job(job).state, JobState::Succeeded);
     }
 }
+
+#[test]
+fn one_huge_cut_does_not_keep_the_link_from_other_jobs() {
+    let mut config = Config { slots: 8, ..Config::default() };
+    config.settings.durable_rate = ByteRate(1 << 20);
+    let mut world = World::new(config);
+    run(&mut world, chain(1, 1, "/approved"));
+    let writing = |bytes, mut stages: Vec<regrow_core::StageSpec>| {
+        let arguments = stage("", 1, Work { bytes, ..WORK }, vec![]).arguments;
+        stages.iter_mut().for_each(|link| link.arguments = arguments.clone());
+        stages
+    };
+    world.submit(writing(ByteCount::mib(2), chain(30, 24, "/huge")));
+    let small = world.submit(writing(ByteCount::kib(4), chain(30, 1, "/small")));
+
+    // The other job's cut alone takes 48 seconds.
+    assert!(world.await_job(small).elapsed < SECOND * 40);
+}
