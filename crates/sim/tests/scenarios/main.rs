@@ -4,6 +4,8 @@
 //! Unless a story says otherwise there are four workers in two racks, the budget is ten seconds, and
 //! a task takes a second and writes a mebibyte.
 
+#![expect(clippy::unwrap_used, reason = "this is a test")]
+
 mod admission;
 mod gate;
 mod leader;

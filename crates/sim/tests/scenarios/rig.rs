@@ -1,7 +1,5 @@
 //! What the stories have in common.
 
-#![expect(clippy::unwrap_used, reason = "this is a test")]
-
 use std::time::Duration;
 
 use regrow_core::{
