@@ -48,3 +48,35 @@ the leadership over after 10 s with no progress, and ends the process after ten 
 but work that is only slow would then kill each leader in turn, and rule 9 makes a restart cost more than a handover.
 For the same reason a coordinator's patience doubles with each handover. The test hangs a real core on a full trace
 pipe: `a_leader_whose_core_hangs_is_replaced_and_can_lead_again_when_it_wakes`. The exit has no test.
+
+## Seven from the simulator
+
+The first was found by `regrow-sim`, which runs the core under random clients and faults. Its first 20,000 seeds found
+nothing, because they were too gentle: 3 reruns a seed, and hardly a worker short of memory. With larger tasks, slower
+links and up to 60 faults, 113 of 4,000 seeds met this bug. The others break no promise, so no oracle saw them: they
+showed as collapses in `./dev bench marlow`. Each named test was seen to fail without its fix.
+
+- **A saved file could be lost for good.** A task that reads one file through two inputs, as a self-join does, had it
+  counted twice. Its first run was let through, since the size of its outputs was not known. Its rebuild was then "too
+  big for any worker". Inputs are now counted once. Test: `a_file_that_a_task_reads_twice_takes_its_memory_once`.
+- **Every queued job started at once.** While the first trial ran, slots were free, so all 64 jobs began. Each then ran
+  on a slot or two, so stages were narrow and charges high, and the link could not keep up: four times the run time at
+  the scale of `pipelines`. Runs that wait now count as claims on slots.
+  Test: `the_slots_that_a_trial_leaves_free_do_not_start_every_queued_job`.
+- **A shuffle piled onto one worker.** All its tasks leaned to the holder of the largest input, and placement ignored
+  memory. Seven jobs on 400 workers were enough to spill 0.5 GB/s. A run now leaves a crowded worker for an emptier one.
+  Test: `a_shuffle_spreads_over_the_cluster_rather_than_spill_from_one_worker`.
+- **Room was made twice.** A task was sent before the drops that made room for it, so its worker said that it was short,
+  and as much was evicted again: this time live files, and the cuts that jobs were counting on. This alone was the
+  difference between a p99 slowdown of 3.1 and of 1.1 in a rush. The drops now go first.
+  Test: `room_is_made_before_a_task_is_sent_so_that_it_is_not_made_twice`.
+- **One huge cut kept the link from everyone.** A cut of 640 GB held it for over five minutes while 178 jobs reached
+  their gates. Cuts now go in instalments. Test: `one_huge_cut_does_not_keep_the_link_from_other_jobs`.
+- **A job's next cut was evicted before durable files were**, though losing one file of it means saving another cut,
+  often five times the size. It now goes last, largest first. No test of its own: the benchmark shows it.
+- **`status` overstated what would suffice**, by about ten times, since it counted the cuts of young jobs, which have few
+  to choose from and would never be saved. It now counts cuts that were due. No test of its own.
+
+To see whether the oracle can fail, seven faults were planted in the core, one at a time. Seeds that caught each, of 100:
+a gate 5% too lax, 41; widths one too high, 31; recorded objects taken for orphans, 92; copies known by id alone, 9; held
+outputs never dropped, 6; tokens forgotten, 86; quarantine ignored, none (but 6 of 1,500, and one of the stories).

@@ -16,13 +16,16 @@ const PANEL_PIXELS: (u32, u32) = (1100, 230);
 /// A policy that cannot keep up runs on long after the day, which is not shown.
 const HOURS_AFTER: f64 = 1.0;
 
+/// A title, and what is drawn under it.
+type Panel<'a> = (&'a str, &'a dyn Fn(&Sample) -> f64);
+
 /// Gives the path of the picture.
 pub(super) fn draw(folder: &Path, day: &Scenario, runs: &[(&str, &Outcome)]) -> Result<PathBuf> {
     fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
     let path = folder.join("marlow.svg");
     let budget = day.config.settings.budget;
     let memory = day.config.memory.0 as f64 * day.config.workers as f64;
-    let panels: [(&str, &dyn Fn(&Sample) -> f64); 4] = [
+    let panels: [Panel<'_>; 4] = [
         ("Worst exposure of a saved file / budget", &|at| at.exposure.div_duration_f64(budget)),
         ("Checkpoint backlog, TB", &|at| at.backlog.0 as f64 / 1e12),
         ("Memory taken, deleted files included / all memory", &|at| at.memory.0 as f64 / memory),
@@ -41,7 +44,7 @@ pub(super) fn draw(folder: &Path, day: &Scenario, runs: &[(&str, &Outcome)]) -> 
 
 fn draw_panel(
     area: &DrawingArea<SVGBackend<'_>, Shift>,
-    (title, value): (&str, &dyn Fn(&Sample) -> f64),
+    (title, value): Panel<'_>,
     runs: &[(&str, &Outcome)],
     hours: f64,
     has_legend: bool,
