@@ -13,7 +13,7 @@ use super::{
     Core,
     runs::{RunState, Urgency, Waiter},
 };
-use crate::{ErrorKind, FileId, Purpose, TaskId};
+use crate::{ErrorKind, FileId, Purpose, SessionId, TaskId, graph::File};
 
 impl Core {
     /// Has a file regrown. The caller counts among its readers.
@@ -52,13 +52,32 @@ impl Core {
                 *readers_under_way.entry(input).or_default() += 1;
             }
         }
-        for id in mem::take(&mut self.runs.lost) {
+        let lost = mem::take(&mut self.runs.lost);
+        self.shelter_ancestors(&lost, &[]);
+        for id in lost {
             let under_way = readers_under_way.get(&id).copied().unwrap_or(0);
-            let is_wanted = |file: &crate::graph::File| file.readers > under_way;
+            let is_wanted = |file: &File| file.readers > under_way;
             if self.graph.file(id).is_some_and(|file| is_wanted(file) && !file.is_available())
                 && self.graph[id.stage].status.has_lineage
             {
                 self.want(id, Urgency::rebuild_for(self.graph[id.stage].plan.program().job));
+            }
+        }
+    }
+
+    /// Sends to the back of the line for eviction the copies that a rebuild of `files` would read,
+    /// if the `doubtful` workers were lost. Dropping one of them now would cost all its ancestors.
+    pub(super) fn shelter_ancestors(&mut self, files: &[FileId], doubtful: &[SessionId]) {
+        let survives = |file: &File| {
+            file.is_durable() || file.holders.iter().any(|holder| !doubtful.contains(holder))
+        };
+        let may_be_wanted =
+            |&id: &FileId| self.graph.is_live(id) && self.graph[id.stage].status.has_lineage;
+        let needed = self.graph.needed_for(files.iter().copied().filter(may_be_wanted), survives);
+        for (stage, tasks) in needed {
+            let plan = self.graph[stage].plan.clone();
+            for input in tasks.into_iter().flat_map(|task| plan.inputs_of(task)) {
+                self.on_unwanted(input);
             }
         }
     }

@@ -24,7 +24,7 @@ pub(super) struct Runs {
     to_reconsider: BTreeSet<TaskId>,
     /// Rebuilds that wait for workers to report to a new leader.
     pub(super) deferred: BTreeSet<TaskId>,
-    /// Files that lost their last copy in this batch, while something was waiting to read them.
+    /// Live files that lost their last copy in this batch, other than by eviction.
     pub(super) lost: Vec<FileId>,
 }
 

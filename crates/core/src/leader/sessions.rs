@@ -25,6 +25,8 @@ use crate::{
 const HEARTBEATS_PER_TIMEOUT: u32 = 10;
 /// One that has missed this many, and that a reader cannot reach either, is not waited for.
 const HEARTBEATS_MISSED_IF_DOUBTED: u32 = 3;
+/// How often in a budget the ancestors of a silent worker's files are sheltered, at least.
+const SHELTERINGS_A_BUDGET: u32 = 10;
 /// How many earlier incarnations of a name are remembered, to be turned away.
 const FENCED_MAX: usize = 16;
 /// A longer gap between ticks means that the leader stalled, which no worker is blamed for.
@@ -302,6 +304,7 @@ impl Core {
             self.recall_attempts_fetching_from(session, gone_for);
             self.end_session(session);
         }
+        self.prepare_for_late_workers(gap, heartbeat);
         self.workers.unreported_silence += gap;
         if self.workers.unreported_silence > timeout && !self.inventories.is_behind() {
             for name in self.workers.unreported.clone() {
@@ -318,6 +321,25 @@ impl Core {
         worker.is_inventory_taken = true;
         let name = worker.info.peer.name.clone();
         self.stop_expecting(&name);
+    }
+
+    /// Memory turns over in about a budget, which may be less than it takes to give up on a worker.
+    /// So while one is silent, what its files would be regrown from is sheltered now and then.
+    fn prepare_for_late_workers(&mut self, gap: Duration, heartbeat: Duration) {
+        let period =
+            (2 * heartbeat).min(self.settings.budget / SHELTERINGS_A_BUDGET).max(Self::TICK);
+        let periods = |silence: Duration| silence.as_micros() / period.as_micros();
+        // One with no attempt has nothing to say between its heartbeats.
+        let is_late = |worker: &Worker| {
+            worker.silence >= if worker.attempts.is_empty() { 2 * heartbeat } else { period }
+        };
+        let late: Vec<_> = self.workers.iter().filter(|(_, worker)| is_late(worker)).collect();
+        if late.iter().any(|(_, it)| periods(it.silence) > periods(it.silence.saturating_sub(gap)))
+        {
+            let files: Vec<_> = late.iter().flat_map(|(_, it)| it.copies.iter().copied()).collect();
+            let sessions: Vec<_> = late.iter().map(|&(session, _)| session).collect();
+            self.shelter_ancestors(&files, &sessions);
+        }
     }
 
     fn stop_expecting(&mut self, name: &str) {
@@ -369,7 +391,10 @@ impl Core {
         let mut files_lost = 0;
         for file in worker.copies {
             self.forget_holder(session, file);
-            files_lost += u64::from(self.graph.is_live(file) && !self.graph[file].is_available());
+            if self.graph.is_live(file) && !self.graph[file].is_available() {
+                files_lost += 1;
+                self.runs.lost.extend((self.graph[file].readers == 0).then_some(file));
+            }
         }
         files_lost
     }
