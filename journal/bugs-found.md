@@ -80,3 +80,20 @@ showed as collapses in `./dev bench marlow`. Each named test was seen to fail wi
 To see whether the oracle can fail, seven faults were planted in the core, one at a time. Seeds that caught each, of 100:
 a gate 5% too lax, 41; widths one too high, 31; recorded objects taken for orphans, 92; copies known by id alone, 9; held
 outputs never dropped, 6; tokens forgotten, 86; quarantine ignored, none (but 6 of 1,500, and one of the stories).
+
+## Small results were evicted, and reading them ran their shuffle again
+
+Found by `./dev bench pressure`, whose outputs were right but took 30 s to read. See [eviction.md](eviction.md).
+Test: `the_small_results_of_a_shuffle_that_does_not_fit_are_saved_rather_than_regrown`.
+
+## What a rebuild needed was evicted first, or while its worker was silent
+
+Found by `./dev bench recovery`: a first read of 2.47 budgets, and 2.66 times the minimum of reruns. See
+[recovery-order.md](recovery-order.md).
+Tests: `the_durable_file_that_a_rebuild_would_start_from_outstays_deleted_ancestors`, and `scenarios/silence.rs`.
+
+## A result that was never saved widened its stage
+
+Found by the auditor of `./dev bench recovery`: three files at 1.001 budgets. The leader took a stage for four
+tasks wide, counting an attempt that was never saved; the auditor counts only saved ones, and found three. Either
+reading of "really ran at once" can be defended, so the leader now takes the safer one. Only the auditor checks it.
