@@ -82,6 +82,8 @@ pub(super) fn conclude(findings: &[Findings], seed: u64, budget: Duration) -> Re
     let violations = total(|it| it.exposures.violations);
     let (lost_files, failed_jobs) = (total(|it| it.lost_files), total(|it| it.failed_jobs));
     let reruns = findings.iter().map(|it| it.reruns.over_minimum()).reduce(f64::max);
+    let kills = findings.iter().filter(|it| it.run != Run::Silent);
+    let reruns_after_kills = kills.map(|it| it.reruns.over_minimum()).reduce(f64::max);
     let one_slot_cost = of(Run::Rack).zip(of(Run::OneSlot)).map(|(all, one)| all.share / one.share);
     let line = serde_json::json!({
         "seed": seed,
@@ -92,6 +94,7 @@ pub(super) fn conclude(findings: &[Findings], seed: u64, budget: Duration) -> Re
         "first_read_p99_over_budget": p99(Run::Rack),
         "detection_s": of(Run::Rack).and_then(Findings::detection_s),
         "rerun_over_minimum": reruns.map(rounded),
+        "killed_rerun_over_minimum": reruns_after_kills.map(rounded),
         "silent_first_read_p99_over_budget": p99(Run::Silent),
         "silent_detection_s": of(Run::Silent).and_then(Findings::detection_s),
         "all_first_read_p99_over_budget": p99(Run::All),
