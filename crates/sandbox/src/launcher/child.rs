@@ -29,13 +29,38 @@ const PINNED_ENVIRONMENT: (&str, &str) = ("JAVA_TOOL_OPTIONS", "-Xbatch");
 
 /// Programs can read these, and the stack's decides where memory is mapped, so they are the same
 /// on every host.
-const RESOURCE_LIMITS: [(Resource, u64); 5] = [
+const RESOURCE_LIMITS: [(Resource, u64); 8] = [
     (Resource::Stack, 8 << 20),
     (Resource::Core, 0),
     (Resource::Memlock, 64 << 10),
     (Resource::Sigpending, 4096),
     (Resource::Nofile, 4096),
+    (Resource::Msgqueue, 0),
+    (Resource::Nice, 0),
+    (Resource::Rtprio, 0),
 ];
+/// Only a backstop against a fork bomb. It cannot follow the task's own limit, which a rerun loosens.
+const PROCESSES_MAX: u64 = 8192;
+/// A task would see these as errors, so it has none of them.
+const LIFTED_LIMITS: [Resource; 7] = [
+    Resource::As,
+    Resource::Cpu,
+    Resource::Data,
+    Resource::Fsize,
+    Resource::Locks,
+    Resource::Rss,
+    Resource::Rttime,
+];
+
+/// Fails if the worker was started with a hard limit that its tasks would run into.
+pub(crate) fn check_no_limit_is_inherited() -> io::Result<()> {
+    match LIFTED_LIMITS.into_iter().find(|&resource| getrlimit(resource).maximum.is_some()) {
+        Some(resource) => Err(io::Error::other(format!(
+            "tasks would inherit a hard `ulimit` ({resource:?}); start the worker without it"
+        ))),
+        None => Ok(()),
+    }
+}
 
 /// Sets, once, what every task inherits from the launcher.
 pub(super) fn prepare_inheritance() -> io::Result<()> {
@@ -82,8 +107,14 @@ fn confine(spec: &Spec, [stdin, stdout, stderr]: [&File; 3]) -> io::Result<()> {
     // process that is in one.
     rustix::process::chroot(MOUNT_POINT)?;
     rustix::process::chdir(SCRATCH)?;
-    // Only a backstop against a fork bomb, far above the limit that the launcher watches.
-    let processes = (Resource::Nproc, u64::from(spec.limits.processes) * 2 + 2048);
+    for resource in LIFTED_LIMITS {
+        let maximum = getrlimit(resource).maximum;
+        setrlimit(resource, Rlimit { current: maximum, maximum })?;
+    }
+    let processes = match spec.pins {
+        Some(_) => (Resource::Nproc, PROCESSES_MAX),
+        None => (Resource::Nproc, u64::from(spec.limits.processes) * 2 + 2048),
+    };
     for (resource, wanted) in RESOURCE_LIMITS.into_iter().chain([processes]) {
         let most = getrlimit(resource).maximum;
         let current = Some(most.map_or(wanted, |most| most.min(wanted)));

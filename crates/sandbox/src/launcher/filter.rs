@@ -15,6 +15,10 @@ const NUMBER_OFFSET: u32 = 0;
 const ARCHITECTURE_OFFSET: u32 = 4;
 const ARGUMENTS_OFFSET: u32 = 16;
 
+/// With one of these flags, no file system has a say in where a mapping goes.
+pub(crate) const PLACED_ALIKE: i32 =
+    libc::MAP_ANONYMOUS | libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE;
+
 pub(crate) const ALLOW: u32 = libc::SECCOMP_RET_ALLOW;
 const NO_SUCH_CALL: u32 = fail_with(libc::ENOSYS);
 const NOT_PERMITTED: u32 = fail_with(libc::EPERM);
@@ -59,6 +63,13 @@ pub(super) fn for_every_task() -> Vec<sock_filter> {
         .otherwise(ALLOW)
 }
 
+/// A task with no tracer adds this. The memory of such files would count towards no limit.
+pub(super) fn for_an_unpinned_task() -> Vec<sock_filter> {
+    Filter::new()
+        .calls(&[libc::SYS_memfd_create, libc::SYS_memfd_secret], NO_SUCH_CALL)
+        .otherwise(ALLOW)
+}
+
 /// Rules, of which the first that matches decides.
 pub(crate) struct Filter(Vec<sock_filter>);
 
@@ -94,6 +105,20 @@ impl Filter {
             jump(libc::BPF_JEQ, call as u32, 0, 4),
             load(ARGUMENTS_OFFSET + 8 * index + 4),
             jump(libc::BPF_JEQ, 0, 1, 0),
+            decide(action),
+            load(NUMBER_OFFSET),
+        ]);
+        self
+    }
+
+    /// Matches an `mmap` of a file that leaves the place to the kernel, by the low half of its length.
+    pub(crate) fn mapping_of_a_file_of_at_least(mut self, bytes: u32, action: u32) -> Self {
+        self.0.extend([
+            jump(libc::BPF_JEQ, libc::SYS_mmap as u32, 0, 6),
+            load(ARGUMENTS_OFFSET + 8 * 3),
+            jump(libc::BPF_JSET, PLACED_ALIKE as u32, 3, 0),
+            load(ARGUMENTS_OFFSET + 8),
+            jump(libc::BPF_JGE, bytes, 0, 1),
             decide(action),
             load(NUMBER_OFFSET),
         ]);

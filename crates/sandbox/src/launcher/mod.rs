@@ -8,6 +8,7 @@
 pub(crate) mod child;
 pub(crate) mod filter;
 mod root;
+mod usage;
 pub(crate) mod watch;
 
 use std::{
@@ -133,7 +134,8 @@ fn run(socket: &UnixStream, root: &mut Root, spec: &Spec) -> io::Result<Exit> {
 }
 
 fn run_unpinned(spec: &Spec, watch: &mut Watch) -> Result<Infallible, Halt> {
-    let first = child::spawn(spec, watch.stderr(), || Ok(()))?;
+    let first =
+        child::spawn(spec, watch.stderr(), || filter::install(&filter::for_an_unpinned_task()))?;
     loop {
         match watch.next()? {
             Event::Child(process, status) if process == first => {

@@ -169,10 +169,10 @@ impl Root {
     }
 }
 
-/// Also lets the next task into a folder that the last one locked with `chmod`.
+/// Also undoes the last task's `chmod`, which could lock the folder or mark all that is made in it.
 fn identify(folder: &Path, access: u64) -> io::Result<(u64, u64)> {
     let found = fs::metadata(folder).context(format_args!("find {}", folder.display()))?;
-    if access == WRITABLE && found.mode() & 0o700 != 0o700 {
+    if access == WRITABLE && found.mode() & 0o7700 != 0o700 {
         fs::set_permissions(folder, Permissions::from_mode(0o755))?;
     }
     Ok((found.dev(), found.ino()))

@@ -14,6 +14,7 @@ use std::{
 
 use rustix::fs::{FallocateFlags, MemfdFlags, OFlags};
 
+use super::usage::Usage;
 use crate::{
     Limit, Limits, Status,
     error::checked,
@@ -23,6 +24,8 @@ use crate::{
 const TICK: Duration = Duration::from_millis(20);
 /// Most programs have started by now, and the tracer lets go of its core at a tick.
 const FIRST_TICK: Duration = Duration::from_millis(3);
+/// Counting pages holds up a pinned task, so it is given this many times as long to itself.
+const REST_PER_COUNT: u32 = 8;
 const STDERR_KEPT_BYTES: u64 = 8 << 10;
 
 pub(crate) enum Event {
@@ -60,6 +63,8 @@ pub(crate) struct Watch<'socket> {
     /// Moved forward by each pause.
     started: Duration,
     next_tick: Duration,
+    /// When the task's pages may be counted again.
+    next_count: Duration,
     may_have_request: bool,
 }
 
@@ -70,7 +75,15 @@ impl<'socket> Watch<'socket> {
         let started = now();
         let next_tick = started + FIRST_TICK;
         set_timer(FIRST_TICK);
-        Ok(Self { socket, limits, stderr, started, next_tick, may_have_request: true })
+        Ok(Self {
+            socket,
+            limits,
+            stderr,
+            started,
+            next_tick,
+            next_count: started,
+            may_have_request: true,
+        })
     }
 
     pub(crate) fn stderr(&self) -> &File {
@@ -134,16 +147,20 @@ impl<'socket> Watch<'socket> {
         Ok(String::from_utf8_lossy(&tail).into_owned())
     }
 
-    fn check_limits(&self) -> Result<(), Halt> {
+    fn check_limits(&mut self) -> Result<(), Halt> {
         if self.run_time() > self.limits.time {
             return Err(Limit::Time.into());
         }
-        let (threads, heap_bytes) = usage()?;
-        if threads > u64::from(self.limits.processes) {
+        let usage = Usage::read()?;
+        if usage.threads > u64::from(self.limits.processes) {
             return Err(Limit::Processes.into());
         }
-        if heap_bytes > self.limits.heap.0 {
-            return Err(Limit::Heap.into());
+        if usage.heap_bytes_at_most > self.limits.heap.0 && now() >= self.next_count {
+            let began = now();
+            if usage.count_heap_bytes() > self.limits.heap.0 {
+                return Err(Limit::Heap.into());
+            }
+            self.next_count = now() + (now() - began) * REST_PER_COUNT;
         }
         let unwanted = self.stderr.metadata()?.len().saturating_sub(STDERR_KEPT_BYTES);
         if unwanted > 0 {
@@ -152,20 +169,6 @@ impl<'socket> Watch<'socket> {
         }
         Ok(())
     }
-}
-
-/// The task's threads, and the bytes of its private memory.
-fn usage() -> io::Result<(u64, u64)> {
-    let (mut threads, mut heap_bytes) = (0, 0);
-    for entry in fs::read_dir("/proc")? {
-        let process = entry?.file_name().to_str().and_then(|name| name.parse::<i32>().ok());
-        let Some(status) = process.filter(|&id| id != 1).and_then(ProcessStatus::read) else {
-            continue;
-        };
-        threads += status.number("Threads:", 10);
-        heap_bytes += (status.number("RssAnon:", 10) + status.number("VmSwap:", 10)) << 10;
-    }
-    Ok((threads, heap_bytes))
 }
 
 /// What the kernel says of a process or thread.

@@ -4,6 +4,7 @@
 
 use libc::*;
 
+use super::machine::HUGE_PAGE_BYTES;
 use crate::launcher::filter::{ALLOW, Filter, fail_with};
 
 const TRAP: u32 = SECCOMP_RET_TRACE;
@@ -25,6 +26,7 @@ const UNTOUCHED: &[i64] = &[
     SYS_prlimit64, SYS_getrlimit, SYS_setrlimit, SYS_sched_get_priority_min,
     SYS_sched_get_priority_max, SYS_arch_prctl, SYS_set_tid_address, SYS_set_robust_list,
     SYS_epoll_create, SYS_epoll_create1, SYS_getsockname, SYS_getpeername, SYS_seccomp,
+    SYS_listen,
 ];
 
 /// On a plain file these too can run untouched. They are trapped only once a process has a stream:
@@ -45,6 +47,7 @@ const TRAPPED: &[i64] = &[
     SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_chdir,
     SYS_getdents64, SYS_flock, SYS_futex,
     SYS_pipe, SYS_pipe2, SYS_socketpair, SYS_eventfd, SYS_eventfd2,
+    SYS_bind, SYS_connect, SYS_accept, SYS_accept4,
     SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait,
     SYS_clone, SYS_fork, SYS_vfork, SYS_execve, SYS_exit, SYS_exit_group, SYS_wait4, SYS_waitid,
     SYS_kill, SYS_tkill, SYS_tgkill, SYS_pause, SYS_rt_sigsuspend, SYS_rt_sigtimedwait,
@@ -65,6 +68,7 @@ const GET_ATTRIBUTE: &[i64] = &[
 pub(super) fn at_start() -> Vec<sock_filter> {
     let controls = [TCGETS, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX].map(|request| request as u32);
     let options = [PR_SET_NAME, PR_GET_NAME, PR_SET_NO_NEW_PRIVS].map(|option| option as u32);
+    let socket_facts = [SO_TYPE, SO_ERROR, SO_DOMAIN, SO_PROTOCOL].map(|option| option as u32);
     Filter::new()
         .calls(ON_STREAMS, ALLOW)
         .call_with(SYS_fcntl, 1, &[F_SETLKW as u32, F_OFD_SETLKW as u32], TRAP)
@@ -73,6 +77,10 @@ pub(super) fn at_start() -> Vec<sock_filter> {
         // Whether the kernel grants this much depends on the host's memory.
         .call_with_4_gib_or_more(SYS_mmap, 1, TRAP)
         .call_with_4_gib_or_more(SYS_mremap, 2, TRAP)
+        // Where a large file is put depends on the file system that it is in.
+        .mapping_of_a_file_of_at_least(HUGE_PAGE_BYTES as u32, TRAP)
+        // Where a file has holes depends on how the worker came by it, and on huge pages.
+        .call_with(SYS_lseek, 2, &[SEEK_DATA as u32, SEEK_HOLE as u32], fail_with(EINVAL))
         .calls(UNTOUCHED, ALLOW)
         .calls(TRAPPED, TRAP)
         .calls(IGNORED, fail_with(0))
@@ -82,6 +90,9 @@ pub(super) fn at_start() -> Vec<sock_filter> {
         // With this error, callers of the last two fall back on `read` and `write`.
         .calls(&[SYS_prctl, SYS_sendfile, SYS_splice], fail_with(EINVAL))
         .calls(GET_ATTRIBUTE, fail_with(EOPNOTSUPP))
+        .call_with(SYS_socket, 0, &[AF_UNIX as u32], TRAP)
+        .call_with(SYS_getsockopt, 2, &socket_facts, ALLOW)
+        .call_with(SYS_setsockopt, 2, &[SO_REUSEADDR as u32], ALLOW)
         .calls(&[SYS_socket], fail_with(EAFNOSUPPORT))
         .otherwise(fail_with(ENOSYS))
 }

@@ -5,7 +5,7 @@
 use libc::*;
 use rustix::io::Errno;
 
-use super::{Reply, Traced, Tracer, lookup::Place, machine, tracee::Call};
+use super::{Reply, Traced, Tracer, lookup::Place, machine, sockets, tracee::Call};
 
 impl Tracer<'_, '_> {
     /// A call that has to wait is served again, from the start, whenever it might finish.
@@ -45,6 +45,10 @@ impl Tracer<'_, '_> {
             SYS_pipe | SYS_pipe2 | SYS_socketpair | SYS_eventfd | SYS_eventfd2 => {
                 self.create_stream(call)
             }
+            SYS_socket => self.create_stream(call),
+            SYS_bind => sockets::bind(call),
+            SYS_connect => self.connect(call),
+            SYS_accept | SYS_accept4 => self.accept(call),
             SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg => self.read(call),
             SYS_write | SYS_writev | SYS_sendto | SYS_sendmsg => self.write(call),
             SYS_close | SYS_close_range | SYS_dup2 | SYS_dup3 | SYS_shutdown | SYS_epoll_ctl => {

@@ -6,7 +6,9 @@ use super::{
     Reply, Traced, Tracer,
     tracee::{Call, Plain, Tracee},
 };
-use crate::{Cause, Limit};
+use crate::{Cause, Limit, launcher::filter::PLACED_ALIKE};
+
+pub(super) const HUGE_PAGE_BYTES: u64 = 2 << 20;
 
 /// How the kernel writes a niceness of 0.
 pub(super) const DEFAULT_PRIORITY: i64 = 20;
@@ -60,12 +62,34 @@ impl Tracer<'_, '_> {
 
     /// Ends the attempt if the host refuses, since another host might not.
     pub(super) fn map_much_memory(&mut self, call: &Call) -> Traced<Reply> {
-        let result = self.run_instead(call, call.number, call.arguments)?;
+        let is_ours_to_place =
+            call.number == libc::SYS_mmap && call.arguments[3] as i32 & PLACED_ALIKE == 0;
+        let result = match is_ours_to_place {
+            true => self.map_large_file(call)?,
+            false => self.run_instead(call, call.number, call.arguments)?,
+        };
         let only_reserves = call.number == libc::SYS_mmap && call.arguments[2] == 0;
         if result == -i64::from(libc::ENOMEM) && !only_reserves {
             return Err(Limit::Heap.into());
         }
-        Ok(Reply::Done)
+        Ok(Reply::Return(result))
+    }
+
+    /// Some file systems start such a mapping at a huge page and others do not, and a restored
+    /// runtime need not be in the same as the host's. So it always starts at one.
+    fn map_large_file(&mut self, call: &Call) -> Traced<i64> {
+        let [hint, length, protection, flags, file, offset] = call.arguments;
+        let room = length.saturating_add(HUGE_PAGE_BYTES);
+        let anonymous = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS) as u64;
+        let found =
+            self.run_instead(call, libc::SYS_mmap, [hint, room, 0, anonymous, u64::MAX, 0])?;
+        let Ok(free) = u64::try_from(found) else { return Ok(found) };
+        self.back_to(call)?;
+        self.run_instead(call, libc::SYS_munmap, [free, room, 0, 0, 0, 0])?;
+        self.back_to(call)?;
+        let start = free + offset.wrapping_sub(free) % HUGE_PAGE_BYTES;
+        let flags = flags | libc::MAP_FIXED as u64;
+        self.run_instead(call, libc::SYS_mmap, [start, length, protection, flags, file, offset])
     }
 }
 

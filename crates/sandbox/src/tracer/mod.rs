@@ -19,6 +19,7 @@ mod machine;
 mod processes;
 mod schedule;
 mod signals;
+mod sockets;
 mod spin;
 mod streams;
 mod tracee;
@@ -116,6 +117,7 @@ struct Tracer<'run, 'socket> {
 /// Makes the launcher able to trace. Call it once.
 pub(crate) fn prepare() -> io::Result<()> {
     cpu::check_features()?;
+    child::check_no_limit_is_inherited()?;
     // BLAKE3 asks the CPU for its features on first use, which is about to become impossible.
     Randomness::new(0).fill(&mut [0; 1024]);
     // Tasks inherit both traps. The launcher keeps them on too, since a switch between processes

@@ -1,4 +1,4 @@
-//! Streams: pipes, socket pairs, event counters and `/dev/urandom`.
+//! Streams: pipes, local sockets, event counters and `/dev/urandom`.
 //!
 //! The tracer borrows the thread's descriptor to ask whether a call would wait, and lets the kernel
 //! run only those that would not.
@@ -282,7 +282,7 @@ fn may_wait(call: &Call, stream: &OwnedFd, wrong_end: OFlags) -> Result<bool, Er
     Ok(is_willing && flags & OFlags::ACCMODE != wrong_end)
 }
 
-fn readiness(stream: &OwnedFd, wanted: PollFlags) -> Result<PollFlags, Errno> {
+pub(super) fn readiness(stream: &OwnedFd, wanted: PollFlags) -> Result<PollFlags, Errno> {
     let mut entries = [PollFd::new(stream, wanted)];
     rustix::event::poll(&mut entries, Some(&Timespec::default()))?;
     Ok(entries[0].revents())

@@ -8,7 +8,7 @@ use std::{
 };
 
 use regrow_core::{Content, ContentHash, Outcome, Purpose, Success};
-use regrow_sandbox::{Pins, Refusal, RuntimeUse, Sandbox, Spec};
+use regrow_sandbox::{Exit, Limit, Pins, Refusal, RuntimeUse, Sandbox, Spec, Status};
 
 use super::{
     Attempt, aborted, command,
@@ -136,7 +136,7 @@ impl Ready {
         if let (Purpose::Trial, Some(pins)) = (self.attempt.spec.attempt.purpose, &launch.pins) {
             self.tried = Some(self.try_recipe(slot, &launch, pins)?);
         }
-        self.run_once(slot, &launch)
+        self.run_to_exit(slot, &launch).and_then(|exit| self.collect(slot, exit))
     }
 
     /// Runs the task with its own pins and with changed ones, and gives what it wrote each time.
@@ -148,22 +148,30 @@ impl Ready {
         launch: &Spec,
         pins: &Pins,
     ) -> Result<Vec<Content>, Outcome> {
-        let mut run = |pins: &Pins| {
+        let first = self.run_to_exit(slot, launch).and_then(|exit| self.written(slot, exit))?;
+        let rerun = |pins: &Pins| {
+            // Another schedule is slower and may need more at once, which says nothing of the output.
             let mut launch = launch.clone();
-            launch.pins = Some(pins.clone());
-            let written = self.run_once(slot, &launch).and_then(|run| self.digest(run.outputs));
-            slot.workspace.clear_written().map_err(aborted)?;
-            written.map(|copies| contents(&copies))
-        };
-        let first = run(pins)?;
-        let rerun = |pins: &Pins| match run(pins) {
-            Err(Outcome::Failed { .. }) => Ok(None),
-            written => written.map(Some),
+            (launch.pins, launch.limits) = (Some(pins.clone()), launch.limits.loosened());
+            let exit = self.run_to_exit(slot, &launch)?;
+            let is_over_a_limit =
+                matches!(exit.status, Status::Limit(Limit::Time | Limit::Heap | Limit::Processes));
+            match self.written(slot, exit) {
+                Err(Outcome::Failed { .. }) if !is_over_a_limit => Ok(None),
+                written => written.map(Some),
+            }
         };
         match regrow_sandbox::trial(pins, &Some(first.clone()), rerun)? {
             None => Ok(first),
             Some(refusal) => Err(Outcome::Refused { why: refusal.to_string() }),
         }
+    }
+
+    /// What one of a trial's runs wrote. The slot is left ready for the next.
+    fn written(&mut self, slot: &Slot, exit: Exit) -> Result<Vec<Content>, Outcome> {
+        let written = self.collect(slot, exit).and_then(|run| self.digest(run.outputs));
+        slot.workspace.clear_written().map_err(aborted)?;
+        written.map(|copies| contents(&copies))
     }
 
     fn launch(&self, workspace: &Workspace) -> Spec {
@@ -178,7 +186,7 @@ impl Ready {
         launch
     }
 
-    fn run_once(&mut self, slot: &mut Slot, launch: &Spec) -> Result<Run, Outcome> {
+    fn run_to_exit(&mut self, slot: &mut Slot, launch: &Spec) -> Result<Exit, Outcome> {
         let start = SystemTime::now();
         self.timings.waiting = self.attempt.arrived.elapsed();
         let task = slot.sandbox.spawn(launch).map_err(|error| match error {
@@ -191,6 +199,10 @@ impl Ready {
         self.timings.ran = Some((start, SystemTime::now()));
         let exit = exit?;
         self.timings.run_time = exit.run_time;
+        Ok(exit)
+    }
+
+    fn collect(&self, slot: &Slot, exit: Exit) -> Result<Run, Outcome> {
         let outputs = if exit.status.is_success() {
             slot.workspace
                 .take_outputs(&self.attempt.worker.tmpfs, self.attempt.spec.outputs)
