@@ -4,42 +4,97 @@
 
 use super::Recipe;
 
-/// Programs whose code is given once, by a flag or as the first plain word. Later words are data.
-const INTERPRETERS: &[&str] = &[
-    "sh", "bash", "dash", "zsh", "ksh", "python", "pypy", "awk", "gawk", "mawk", "sed", "perl",
-    "ruby", "node", "php", "lua", "Rscript", "tclsh", "java", "jq",
+/// A family of programs whose code is the first word that is neither an option nor its value.
+/// Later words are data.
+struct Interpreter {
+    names: &'static [&'static str],
+    /// Options that are followed by a word which is not code. Long ones are all taken to be.
+    with_value: &'static [&'static str],
+    /// How the options start that give it more code after its first.
+    more_code: &'static [&'static str],
+}
+
+#[rustfmt::skip]
+const INTERPRETERS: &[Interpreter] = &[
+    Interpreter {
+        names: &["sh", "ash", "bash", "rbash", "dash", "zsh", "ksh", "mksh", "csh", "tcsh", "fish"],
+        with_value: &["-o", "+o", "-O", "+O", "-eo", "-uo", "-euo", "-exo", "-euxo"],
+        more_code: &[],
+    },
+    Interpreter { names: &["python", "pypy"], with_value: &["-W", "-X"], more_code: &[] },
+    Interpreter {
+        names: &["awk", "gawk", "mawk", "nawk"],
+        with_value: &["-F", "-v", "-W"],
+        more_code: &["-f", "-e", "-E", "-i", "-W", "--"],
+    },
+    Interpreter { names: &["java"], with_value: &["-cp", "-classpath", "-p"], more_code: &[] },
+    Interpreter { names: &["jq"], with_value: &["-L"], more_code: &[] },
+    Interpreter {
+        names: &["sed", "perl", "ruby", "node", "nodejs", "php", "lua", "luajit", "Rscript", "julia", "tclsh"],
+        with_value: &["-I", "-C", "-d", "-l", "-r"],
+        more_code: &["-"],
+    },
 ];
+/// The long options of `jq` that are followed by a name as well as a value.
+const WITH_TWO_VALUES: &[&str] = &["--arg", "--argjson", "--rawfile", "--slurpfile"];
 /// Programs that may run any of their words.
 const RUNNERS: &[&str] = &[
     "env", "xargs", "nice", "nohup", "timeout", "time", "stdbuf", "busybox", "find", "parallel",
-    "make", "sqlite", "duckdb", "go", "cargo",
+    "make", "sqlite", "duckdb", "go", "cargo", "flock", "setsid", "taskset", "ionice", "chrt",
+    "prlimit", "uv", "deno", "bun", "R",
 ];
-/// Those of the interpreters that take more code after their first.
-const CUMULATIVE: &[&str] = &["sed", "perl", "ruby", "node", "lua"];
 
 impl Recipe {
-    /// Whether the program might run any of a stage's `arguments` as code.
+    /// Whether the program might run any of a stage's `arguments` as code. A wrong yes costs a
+    /// trial. A wrong no, as for a script that calls `eval`, costs only the trial's warning: the
+    /// task is still pinned.
     pub fn would_run(&self, arguments: &[String]) -> bool {
-        let fixed: Vec<_> = self.command.iter().take_while(|word| *word != "{args}").collect();
+        let fixed = self.command.split(|word| word == "{args}").next().unwrap_or_default();
         let Some(program) = fixed.first() else { return true };
-        let name = program.rsplit('/').next().unwrap_or_default();
-        let name = name.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '.');
-        if !INTERPRETERS.contains(&name) {
-            return RUNNERS.contains(&name);
+        // Any program may be a wrapper, and hand the rest of its words to an interpreter.
+        let mut words = fixed.iter().enumerate();
+        match words.find_map(|(at, word)| Some((at, Interpreter::named(word)?))) {
+            Some((at, interpreter)) => interpreter.would_run(&fixed[at + 1..], arguments),
+            None => {
+                RUNNERS.contains(&name_of(program))
+                    || arguments.iter().any(|word| Interpreter::named(word).is_some())
+            }
         }
-        let gives_code = |pair: &[&String]| {
-            let is_first = std::ptr::eq(pair[0], *program);
-            pair[1].starts_with("/program/")
-                || !pair[1].starts_with('-') && (is_first || is_code_flag(pair[0]))
-        };
-        !fixed.windows(2).any(gives_code)
-            || CUMULATIVE.contains(&name) && arguments.iter().any(|word| word.starts_with('-'))
     }
 }
 
-fn is_code_flag(word: &str) -> bool {
-    let is_short = word.starts_with('-') && !word.starts_with("--");
-    word == "-jar" || is_short && word.ends_with(['c', 'e', 'f', 'm', 'E'])
+impl Interpreter {
+    fn named(word: &str) -> Option<&'static Self> {
+        INTERPRETERS.iter().find(|interpreter| interpreter.names.contains(&name_of(word)))
+    }
+
+    fn would_run(&self, fixed: &[String], arguments: &[String]) -> bool {
+        let adds_code = |word: &String| self.more_code.iter().any(|start| word.starts_with(start));
+        !self.has_code(fixed) || arguments.iter().any(adds_code)
+    }
+
+    fn has_code(&self, fixed: &[String]) -> bool {
+        let mut values_to_come = 0;
+        for word in fixed.iter().map(String::as_str) {
+            values_to_come = match word {
+                _ if WITH_TWO_VALUES.contains(&word) => 2,
+                _ if self.with_value.contains(&word) => 1,
+                _ if word.starts_with("--") => u8::from(word != "--" && !word.contains('=')),
+                _ if word.starts_with(['-', '+']) => 0,
+                _ if values_to_come > 0 => values_to_come - 1,
+                // It stands for no word at all in a task that has no inputs.
+                "{in}" => 0,
+                _ => return true,
+            };
+        }
+        false
+    }
+}
+
+/// A program's name, without its folder and its version.
+fn name_of(program: &str) -> &str {
+    let name = program.rsplit('/').next().unwrap_or_default();
+    name.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '.')
 }
 
 #[cfg(test)]
@@ -59,6 +114,11 @@ mod tests {
         assert!(would_run("sed -e s/a/b/", "-e edate"));
         assert!(would_run("env A=b", "date"));
         assert!(would_run("{args}", "date"));
+        assert!(would_run("java -cp /program/all.jar", "Main"));
+        assert!(would_run("awk -f /program/lib.awk", "-f /program/date.awk"));
+        assert!(would_run("jq --arg day 7", "now"));
+        assert!(would_run("/program/wrapper sh -c", "date"));
+        assert!(would_run("/program/wrapper", "sh -c date"));
     }
 
     #[test]
@@ -66,5 +126,9 @@ mod tests {
         assert!(!would_run("sort -o {out} {in}", "-k2"));
         assert!(!would_run("sh -c cat sh", "7"));
         assert!(!would_run("python3 -u /program/clean.py", "--day 7"));
+        assert!(!would_run("timeout 60 python3 /program/clean.py", "--day 7"));
+        assert!(!would_run("awk -F , {print} {args} {in}", "day=7"));
+        assert!(!would_run("jq -r .[$day]", "--arg day 7"));
+        assert!(!would_run("java -cp /program Main", "7"));
     }
 }
