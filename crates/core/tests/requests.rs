@@ -80,6 +80,7 @@ fn no_upload_goes_to_a_worker_that_may_still_write_for_another_cluster() {
         dir: String::new(),
         memory: ByteCount::mib(64),
         slots: 1,
+        can_pin: true,
         warnings: Vec::new(),
     };
     let mut begin_after_hello = |session, cluster| {

@@ -62,6 +62,7 @@ impl Worker {
             dir: config.dir.display().to_string(),
             memory: config.memory,
             slots: config.slots,
+            can_pin: host.can_pin(),
             warnings,
         };
         Ok(Arc::new(Self {

@@ -96,6 +96,7 @@ impl StandIn {
             dir: String::new(),
             memory,
             slots: SLOTS,
+            can_pin: true,
             warnings: Vec::new(),
         };
         let (cluster, copies, running, finished) = Default::default();

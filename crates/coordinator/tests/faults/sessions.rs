@@ -18,6 +18,7 @@ fn hello() -> Report {
         dir: String::new(),
         memory: ByteCount::mib(64),
         slots: 1,
+        can_pin: true,
         warnings: Vec::new(),
     };
     Report::Hello(Box::new(Hello { worker, cluster: None, running: vec![], finished: vec![] }))

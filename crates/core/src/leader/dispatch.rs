@@ -90,17 +90,25 @@ impl Core {
         let (least, picked) =
             (demand.least(), self.roomier(task, &demand, picked).unwrap_or(picked));
         let avoid = self.runs.by_task[&task].setbacks.as_ref().and_then(|setbacks| setbacks.avoid);
+        let wants_pins = self.wants_pins(task);
         let is_big_enough = |session| self.workers[session].info.memory >= least;
-        let session = if is_big_enough(picked) && avoid != Some(picked) {
+        let lacks_pins = |session| wants_pins && !self.workers[session].info.can_pin;
+        let session = if is_big_enough(picked) && !lacks_pins(picked) && avoid != Some(picked) {
             Some(picked)
         } else {
             let others =
                 self.workers.iter().filter(|(id, _)| self.takes_tasks(*id) && is_big_enough(*id));
             let load =
                 |worker: &super::sessions::Worker| worker.attempts.len() + worker.parked.len();
-            others.min_by_key(|(id, worker)| (avoid == Some(*id), load(worker))).map(|(id, _)| id)
+            others
+                .min_by_key(|(id, worker)| (lacks_pins(*id), avoid == Some(*id), load(worker)))
+                .map(|(id, _)| id)
         };
         let Some(session) = session else { return self.on_too_big(task, least) };
+        if lacks_pins(session) && self.graph.is_saved(task) {
+            let why = "no worker that is up can pin it; see `regrow status`".into();
+            return self.try_later(task, why, None);
+        }
         self.runs.run_mut(task).state = RunState::Parked(session);
         self.workers[session].parked.push_back(task);
         self.start_parked(session);

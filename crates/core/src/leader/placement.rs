@@ -294,9 +294,9 @@ impl Core {
 
     /// Reruns a sampled task if that still leaves a slot free, and says whether it took one.
     fn start_audit(&mut self) -> bool {
-        let Some(task) = self.placement.audits.pop_if(|_| self.placement.idle.len() > 1) else {
-            return false;
-        };
+        let idle = self.placement.idle.iter().take(2).map(|&session| &self.workers[session]);
+        let free: usize = idle.map(|it| it.info.slots as usize - it.attempts.len()).sum();
+        let Some(task) = self.placement.audits.pop_if(|_| free > 1) else { return false };
         let stage = self.graph.stage(task.stage).filter(|stage| stage.status.has_lineage);
         let is_cheap = stage.is_some_and(|stage| {
             stage.plan.inputs_of(task.index).all(|input| !self.graph[input].holders.is_empty())
@@ -323,7 +323,11 @@ impl Core {
             waiting.filter(|attempt| attempt.sent.is_some_and(|at| self.now - at > RECALL_AFTER));
         let stuck: Vec<_> =
             stuck.map(|attempt| attempt.task).take(self.placement.idle.len()).collect();
+        let can_pin = self.placement.idle.iter().any(|&idle| self.workers[idle].info.can_pin);
         for task in stuck {
+            if !can_pin && self.wants_pins(task) {
+                continue;
+            }
             self.reset_run(task);
             self.runs.reconsider(task);
         }

@@ -185,7 +185,7 @@ impl Core {
     /// Whether a task must wait for another to try its recipe. If none is doing so, it will.
     pub(super) fn awaits_trial(&mut self, task: TaskId) -> bool {
         let recipe = self.recipe_of(task);
-        if self.recipe(recipe).is_approved {
+        if self.recipe(recipe).is_approved || self.is_nothing_pinned() {
             return false;
         }
         let trial =
@@ -194,6 +194,18 @@ impl Core {
             trial.waiting.push(task);
         }
         trial.task != task
+    }
+
+    /// Whether tasks run, but only on hosts that cannot pin them. No verdict can come from those.
+    fn is_nothing_pinned(&self) -> bool {
+        let takers = self.workers.iter().filter(|(id, _)| self.takes_tasks(*id));
+        let mut can_pin = takers.map(|(_, worker)| worker.info.can_pin).peekable();
+        can_pin.peek().is_some() && !can_pin.any(|can_pin| can_pin)
+    }
+
+    /// Whether a task's run is a rerun or a trial, and so belongs on a host that can pin it.
+    pub(super) fn wants_pins(&mut self, task: TaskId) -> bool {
+        self.graph.is_saved(task) || !self.recipe(self.recipe_of(task)).is_approved
     }
 
     pub(super) fn approve(&mut self, recipe: RecipeId) {
@@ -215,14 +227,14 @@ impl Core {
         waiting.into_iter().flatten().for_each(|task| self.runs.reconsider(task));
     }
 
-    /// Stops trusting the recipe of a task whose rerun gave other bytes, and saves every live file
+    /// Stops trusting the recipe of a task whose rerun did not repeat it, and saves every live file
     /// that relied on it (rule 6).
-    pub(super) fn quarantine(&mut self, task: TaskId) {
+    pub(super) fn quarantine(&mut self, task: TaskId, what_it_did: &str) {
         let recipe = self.recipe_of(task);
         if self.graph.quarantined.contains_key(&recipe) {
             return;
         }
-        let why = format!("{} gave other bytes when it was run again", self.describe_task(task));
+        let why = format!("{} {what_it_did} when it was run again", self.describe_task(task));
         self.catalog.put(keys::quarantine(recipe), &(recipe, why.clone()));
         self.graph.quarantined.insert(recipe, why.clone());
         self.announce(Fact::Quarantined { why });

@@ -50,7 +50,10 @@ impl Core {
                 let why = format!("its recipe is refused: {why}");
                 self.fail_job(task, ErrorKind::Refused, &why, String::new());
             }
-            Outcome::Failed { why, stderr } => self.on_rerun_failed(session, task, why, stderr),
+            Outcome::Failed { why, stderr } => {
+                self.quarantine(task, "failed");
+                self.on_rerun_failed(session, task, why, stderr);
+            }
             Outcome::Outgrew { wanted } => self.on_outgrown(&attempt, wanted),
             Outcome::InputsMissing { files, why } => {
                 for &(file, holder) in &attempt.sources {
@@ -84,7 +87,7 @@ impl Core {
         success: Success,
     ) {
         self.reset_run(key.task);
-        if key.purpose == Purpose::Trial {
+        if key.purpose == Purpose::Trial && success.repeatable {
             self.approve(self.recipe_of(key.task));
         }
         let held = Held {
@@ -105,7 +108,7 @@ impl Core {
         if !is_whole || !outputs_of(task, success).all(|copy| self.graph.is_committed(&copy)) {
             // A host that cannot pin tasks says nothing about the recipe.
             if success.repeatable {
-                self.quarantine(task);
+                self.quarantine(task, "gave other bytes");
             }
             let why = "its recipe gave other bytes when it was run again".into();
             return self.on_rerun_failed(session, task, why, String::new());

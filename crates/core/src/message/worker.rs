@@ -31,6 +31,8 @@ pub struct WorkerInfo {
     pub memory: ByteCount,
     /// How many tasks it runs at once. Zero if its host cannot run any.
     pub slots: u32,
+    /// Whether its host can make a task repeatable. If not, it can neither try nor rerun one.
+    pub can_pin: bool,
     /// What its host cannot guarantee, and how to fix that.
     pub warnings: Vec<String>,
 }

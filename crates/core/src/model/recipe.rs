@@ -50,7 +50,7 @@ pub enum RecipeState {
     Untried,
     /// It passed its trial, or needs none.
     Approved,
-    /// A rerun gave other bytes. Its outputs are no longer trusted to lineage.
+    /// A rerun failed or gave other bytes. Its outputs are no longer trusted to lineage.
     Quarantined {
         /// Which task differed.
         why: String,

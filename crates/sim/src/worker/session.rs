@@ -97,6 +97,7 @@ impl World {
                 dir: String::new(),
                 memory: worker.memory.limit,
                 slots,
+                can_pin: true,
                 warnings: Vec::new(),
             },
             cluster: worker.has_been_welcomed.then_some(CLUSTER),
