@@ -97,3 +97,47 @@ Tests: `the_durable_file_that_a_rebuild_would_start_from_outstays_deleted_ancest
 Found by the auditor of `./dev bench recovery`: three files at 1.001 budgets. The leader took a stage for four
 tasks wide, counting an attempt that was never saved; the auditor counts only saved ones, and found three. Either
 reading of "really ran at once" can be defended, so the leader now takes the safer one. Only the auditor checks it.
+
+## A host that cannot pin approved recipes without a trial
+
+Found by an independent review. Its worker skips the trial, and the leader took the success for a verdict. So
+`date` ran once there and was trusted to lineage everywhere. Rebuilds were sent there too, only to be turned away.
+Workers now say whether they can pin; trials and reruns go to those that can, and only a pinned run approves.
+Tests: `end_to_end/unpinned.rs`.
+
+## Code could pass for a parameter
+
+Found by an independent review. `bash +e -c`, `sh -c {in}` with no inputs, `flock x sh -c`, `java -cp /program/x.jar`
+and `perl -I /program/lib` all hid from the check that their `args` were code, so `date` inherited the approval of
+`cat`. Options are now read as each interpreter reads them, wherever in the command it stands.
+Test: `code_for_an_interpreter_never_inherits_the_approval_of_other_code`.
+
+## Three things that a task could see differently in its rebuild
+
+Found by an independent review, by reading. `ulimit -u` followed the task's process limit, which a rerun doubles.
+`SEEK_HOLE` found the holes of an input that was made here, and none in a fetched copy. And the kernel starts a large
+file mapping at a huge page on ext4 but not on a plain tmpfs, so addresses depended on where a restored runtime lay.
+Test: `nothing_that_a_task_can_look_at_differs_in_its_rebuild`.
+
+## The heap limit was wrong both ways
+
+Found by an independent review. Shared anonymous memory and `memfd` were not counted, and pages that forked children
+share were counted once for each: five processes around 100 MiB broke a limit of 200 MiB. The cheap counters are now
+only an upper bound, and pages are counted when that passes the limit. Tests: `end_to_end/limits.rs`.
+
+## A trial took a limit for other bytes
+
+Found by an independent review, by reading. The changed schedule traps every write, so on a busy machine it could
+reach the time limit when the usual one did not, and an honest recipe was refused for depending on thread order.
+Changed runs now have a rerun's looser limits, and reaching those is reported as a limit.
+Test: `a_limit_that_only_a_trials_changed_run_reaches_is_not_taken_for_other_bytes`.
+
+## Audits needed two idle workers, and ignored a rerun that failed
+
+Found by an independent review. One worker with many spare slots never audited. And a rerun that exits with an
+error cannot regrow its files either, but quarantined nothing. Tests: `end_to_end/quarantine.rs`.
+
+## Python's fork server did not run
+
+Found by an independent review. It and `multiprocessing.Manager` need a Unix socket with a name, which the tracer now
+serves. Test: `python-fork-server-and-manager` in the corpus.
