@@ -4,6 +4,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{Ended, Site, finish};
 
+/// Gives the arguments with which a command runs a shell script.
+type Arguments<'a> = &'a dyn Fn(&str) -> Value;
+
 fn submit(site: &Site, stages: Value) -> Ended {
     site.write("job.json", json!({ "stages": stages }).to_string());
     site.regrow("submit job.json --wait")
@@ -34,7 +37,7 @@ fn code_for_an_interpreter_never_inherits_the_approval_of_other_code() {
     let site = Site::up("");
     site.put("/b/in", "text\n");
     let shell = |script: &str| json!([format!("{script} > {{out}}")]);
-    let routes: [(&[&str], &dyn Fn(&str) -> Value); 8] = [
+    let routes: [(&[&str], Arguments); 8] = [
         (&["sh", "-c"], &shell),
         (&["/bin/bash", "+e", "-c", "{args}", "bash"], &shell),
         (&["sh", "-c", "{in}"], &shell),
