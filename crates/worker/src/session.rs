@@ -21,6 +21,7 @@ use crate::{attempt, checkpoint, fetch, outbox::SessionOutbox, worker::Worker};
 const WELCOME_PATIENCE: Duration = Duration::from_secs(10);
 const SILENCE_MAX: Duration = Duration::from_millis(2500);
 const SILENT_HEARTBEATS_MIN: u32 = 3;
+const IDLE_AFTER_HEARTBEATS: u32 = 3;
 const HEARTBEAT_MIN: Duration = Duration::from_millis(10);
 const HEARTBEAT_MAX: Duration = Duration::from_secs(60);
 /// Between tries. A cluster that has had no leader for long is asked less often.
@@ -152,9 +153,12 @@ impl Sessions {
         // Counted in heartbeats and not in time, so that a worker that was itself stalled does not
         // take the leader for silent.
         let unanswered_max = SILENCE_MAX.div_duration_f64(session.heartbeat).ceil() as u32;
-        let mut unanswered = 0;
+        let (mut unanswered, mut idle_heartbeats) = (0, 0u32);
         let mut commands = std::mem::take(&mut session.first_commands);
         let status = loop {
+            if commands.iter().any(|command| *command != Command::Alive) {
+                idle_heartbeats = 0;
+            }
             for command in commands.drain(..) {
                 if let Err(end) = self.obey(&mut session, command) {
                     return end;
@@ -171,6 +175,10 @@ impl Sessions {
                         break Status::unavailable("it fell silent");
                     }
                     unanswered += 1;
+                    idle_heartbeats = idle_heartbeats.saturating_add(1);
+                    if idle_heartbeats == IDLE_AFTER_HEARTBEATS {
+                        self.worker.data.spawn_blocking(crate::memory::return_free_heap);
+                    }
                     let _ = session.outbox.send(Report::Alive { memory_used: self.worker.tmpfs.used() });
                     while session.errands.try_join_next().is_some() {}
                 }

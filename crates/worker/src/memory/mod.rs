@@ -1,14 +1,14 @@
 //! The memory tier: a private tmpfs, the files in it, and who may use how much of it.
 
-mod code;
 mod copy;
 mod janitor;
 mod mount;
+mod own;
 mod room;
 mod tmpfs;
 
-pub(crate) use code::unmap_start_up_code;
 pub(crate) use copy::{Draft, FileCopy};
 pub(crate) use mount::Mounts;
+pub(crate) use own::{return_free_heap, unmap_start_up_code};
 pub(crate) use room::{Reservation, Room, Ticket};
 pub(crate) use tmpfs::{Entry, Tmpfs, allocated, footprint, remove};

@@ -1,4 +1,4 @@
-//! Unmaps the code that a worker needed only to start.
+//! Keeps the worker's own memory small, as distinct from its files'.
 //!
 //! One binary plays every role, and the kernel maps its pages sixteen at a time, so parsing flags
 //! and running RocksDB's initializers leave megabytes resident that a worker never touches again.
@@ -6,6 +6,12 @@
 use std::{ffi::c_void, ops::Range};
 
 use rustix::mm::{Advice, madvise};
+
+/// The allocator keeps what a burst of work has freed, unless it is asked not to.
+pub(crate) fn return_free_heap() {
+    // SAFETY: it takes no pointer, and may be called from any thread.
+    unsafe { libc::malloc_trim(0) };
+}
 
 /// Whatever is used again is mapped again, from the page cache.
 pub(crate) fn unmap_start_up_code() {
