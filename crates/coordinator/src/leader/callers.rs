@@ -9,7 +9,8 @@ use std::{
     time::Duration,
 };
 
-use regrow_core::{Command, Event, Request, RequestId, SessionId};
+use parking_lot::Mutex;
+use regrow_core::{Command, Event, Report, Request, RequestId, SessionId};
 use regrow_proto::control::{Answer, Commands, Reports};
 use tokio::sync::{mpsc, mpsc::error::SendTimeoutError, oneshot};
 use tonic::{Status, Streaming};
@@ -28,6 +29,9 @@ const COMMANDS_PER_MESSAGE_MAX: usize = 64;
 #[derive(Clone)]
 pub(crate) struct Inbox {
     inputs: mpsc::Sender<Input>,
+    /// Heartbeats wait here for the core's next tick. Waking it for each, and a connection's thread
+    /// for each answer, was most of what a large cluster cost the leader.
+    heartbeats: Arc<Mutex<Vec<Input>>>,
     sessions_opened: Arc<AtomicU64>,
 }
 
@@ -52,7 +56,7 @@ pub(super) struct Session {
 impl Inbox {
     pub(super) fn new() -> (Self, mpsc::Receiver<Input>) {
         let (inputs, queue) = mpsc::channel(QUEUED_INPUTS_MAX);
-        (Self { inputs, sessions_opened: Arc::default() }, queue)
+        (Self { inputs, heartbeats: Arc::default(), sessions_opened: Arc::default() }, queue)
     }
 
     /// The core's answer, or none if this coordinator stopped leading first.
@@ -64,6 +68,25 @@ impl Inbox {
             Err(SendTimeoutError::Timeout(_)) => Some(Err(overloaded())),
             Err(SendTimeoutError::Closed(_)) => None,
         }
+    }
+
+    async fn pass_on(
+        &self,
+        input: Input,
+        may_wait: bool,
+    ) -> Result<(), mpsc::error::SendError<Input>> {
+        if may_wait {
+            let mut heartbeats = self.heartbeats.lock();
+            if heartbeats.len() < QUEUED_INPUTS_MAX {
+                heartbeats.push(input);
+                return Ok(());
+            }
+        }
+        self.inputs.send(input).await
+    }
+
+    pub(super) fn take_heartbeats(&self) -> Vec<Input> {
+        std::mem::take(&mut self.heartbeats.lock())
     }
 
     /// Passes a worker's reports to the core, and gives the commands for it.
@@ -78,8 +101,12 @@ impl Inbox {
         tokio::spawn(async move {
             let read = async {
                 self.inputs.send(Input::Opened(id, session)).await?;
+                let mut has_sent_heartbeat = false;
                 while let Ok(Some(reports)) = reports.message().await {
-                    self.inputs.send(Input::Reports(id, reports)).await?;
+                    let is_heartbeat = matches!(reports[..], [Report::Alive { .. }]);
+                    // The first keeps its place, or it might overtake the hello.
+                    let may_wait = is_heartbeat && std::mem::replace(&mut has_sent_heartbeat, true);
+                    self.pass_on(Input::Reports(id, reports), may_wait).await?;
                 }
                 self.inputs.send(Input::Ended(id)).await
             };

@@ -164,6 +164,7 @@ impl<'a> Office<'a> {
         }
         if self.is_in_touch && is_listening {
             self.advance_clock();
+            self.inbox.take_heartbeats().into_iter().for_each(|input| self.take(input));
             self.handle(Event::Tick);
         } else {
             self.clock_read = Instant::now();
