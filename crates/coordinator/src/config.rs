@@ -60,6 +60,6 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        Self { log_retention: ByteCount(128 << 20), cache: ByteCount(512 << 20) }
+        Self { log_retention: ByteCount(128 << 20), cache: ByteCount(256 << 20) }
     }
 }

@@ -34,7 +34,7 @@ pub(crate) struct Arguments {
     #[arg(long, default_value_t = 996, value_parser = clap::value_parser!(u32).range(1..=996))]
     workers: u32,
     /// How long each steady load is measured for
-    #[arg(long, default_value = "8s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
     window: Duration,
 }
 

@@ -183,6 +183,9 @@ impl Graph {
 }
 
 fn read_stage(catalog: &Catalog, id: StageId, now: Moment) -> Option<Stage> {
+    // Each copy of a collected stage that a worker reports comes here, and a scan would step over
+    // all of the stage's deleted records every time.
+    catalog.get(&keys::status(id))?;
     let entries = catalog.scan_all(&keys::stage(id));
     let [(_, plan), (_, status), ..] = &entries[..] else { return None };
     let mut stage = Stage::new(id, decode(plan), decode(status), now);

@@ -45,7 +45,7 @@ pub(crate) struct File {
     pub(crate) content: Content,
     pub(crate) checkpoint: Option<Box<Checkpoint>>,
     /// The workers that hold a copy.
-    pub(crate) holders: SmallVec<[SessionId; 2]>,
+    pub(crate) holders: SmallVec<[SessionId; 1]>,
     /// How many unsaved tasks, reruns and clients are waiting to read it.
     pub(crate) readers: u32,
     pub(crate) is_named: bool,
