@@ -1,4 +1,4 @@
-//! The policies for choosing checkpoints that lost to the shipped one, kept so that they can be
+//! The policies for choosing checkpoints that are not shipped, kept so that they can be
 //! measured again.
 
 use regrow_core::policy::{Choice, Cut, CutPolicy, Link, Pipeline};

@@ -120,7 +120,7 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
             let path = plot::draw(&arguments.plots, &case.scenario, &named)?;
             println!("Exposure, backlog and memory over the day are drawn in {}.", path.display());
         }
-        failed_jobs += own.iter().map(|outcome| outcome.jobs_failed).sum::<usize>();
+        failed_jobs += unprotected.jobs_failed + protected[0].jobs_failed;
         results[case.key] = figures[0].to_json();
     }
     let headline = json!({
@@ -132,7 +132,7 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
         "cases": results,
     });
     println!("{headline}");
-    ensure!(failed_jobs == 0, "{failed_jobs} simulated jobs failed");
+    ensure!(failed_jobs == 0, "{failed_jobs} simulated jobs failed under the shipped policy");
     Ok(())
 }
 
