@@ -55,15 +55,20 @@ impl Site {
     pub(crate) fn assert_regrown(&self, paths: &[impl AsRef<str>]) {
         let paths = Vec::from_iter(paths.iter().map(AsRef::as_ref));
         let before = Vec::from_iter(paths.iter().map(|path| self.read(path)));
-        let rebuilt = self.counted("tasks_rebuilt");
         self.cluster.kill(&self.workers()).unwrap();
+        // An audit that the kill cut short is run again, and then its output is the new copy.
+        let reruns = || ["tasks_rebuilt", "tasks_audited"].map(|total| self.counted(total));
+        let earlier = reruns();
         paths.iter().for_each(|path| assert!(!self.is_durable(path), "{path} is durable"));
         self.up_again();
         for (path, bytes) in paths.iter().zip(before) {
             let read = self.regrow(&format!("--patience 100s cat {path}")).succeeds();
             assert!(read.stdout == bytes, "{path} has changed");
         }
-        assert!(self.counted("tasks_rebuilt") >= rebuilt + paths.len() as u64);
+        let [rebuilt, audited] = reruns();
+        let (rebuilt, audited) = (rebuilt - earlier[0], audited - earlier[1]);
+        eprintln!("{} files: {rebuilt} tasks rebuilt, {audited} audited", paths.len());
+        assert!(rebuilt + audited >= paths.len() as u64);
         assert!(!self.regrow("status").text().contains("quarantined"));
     }
 
