@@ -5,6 +5,7 @@
 //! made fast, and where it is given more than regrow.
 
 mod copies;
+mod ray;
 mod report;
 
 use std::time::Duration;
@@ -57,6 +58,7 @@ enum Contender {
     TwoCopies,
     ThreeCopies,
     WriteThrough,
+    Ray,
 }
 
 /// One contender's run.
@@ -102,6 +104,7 @@ impl Contender {
             Self::TwoCopies => "two_copies",
             Self::ThreeCopies => "three_copies",
             Self::WriteThrough => "write_through",
+            Self::Ray => "ray",
         }
     }
 
@@ -129,6 +132,7 @@ impl Contender {
             Self::TwoCopies => copies::run(plan, options, Protection::Copies(2)).await,
             Self::ThreeCopies => copies::run(plan, options, Protection::Copies(3)).await,
             Self::WriteThrough => copies::run(plan, options, Protection::WriteThrough).await,
+            Self::Ray => ray::run(plan, options).await,
         }
     }
 }
