@@ -47,6 +47,8 @@ pub(super) struct Leader {
     pub(super) last_pick: usize,
     pub(super) attempts_sent: u64,
     pub(super) tasks_saved: usize,
+    /// Of all tasks together.
+    pub(super) run_time: Duration,
 }
 
 #[derive(Clone, PartialEq)]
@@ -136,6 +138,7 @@ impl Leader {
             last_pick: 0,
             attempts_sent: 0,
             tasks_saved: 0,
+            run_time: Duration::ZERO,
         }
     }
 
@@ -196,6 +199,7 @@ impl Leader {
         let task = attempt.map(|at| attempts.remove(at).task);
         match outcome {
             Outcome::Succeeded(success) => {
+                self.run_time += success.run_time;
                 for (output, content) in (0..).zip(success.outputs) {
                     let id = key.task.output(output);
                     if task.is_some() {

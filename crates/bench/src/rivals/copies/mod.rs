@@ -71,8 +71,10 @@ pub(super) async fn run(plan: &Plan, options: &Options, protection: Protection) 
     let elapsed = job_times.iter().map(|time| time.unwrap_or(plan.deadline)).max();
     let elapsed = elapsed.context("there are no jobs")?;
     let written = leader.lock().uploads.bytes_written;
+    // Shows whether the rival was held back by what it must be: the slots, or else the link.
     eprintln!(
-        "wrote {written} to durable storage, which is {} of its {}",
+        "{:.1} slots were in tasks on average, and durable storage took {} of its {}",
+        leader.lock().run_time.div_duration_f64(elapsed),
         ByteRate::of(written, elapsed),
         options.durable_rate
     );

@@ -34,7 +34,7 @@ TASKS_PER_SLOT = 2
 # Ray has no priorities: given every job at once, it would run them side by side and spill. A job
 # stays on one rack, so its shuffles cross no network, and a second one fills the gaps.
 JOBS_PER_RACK = 2
-POLL_PERIOD_S = 0.02
+POLL_PERIOD_S = 0.05
 OBJECT_STORE_BYTES_MIN = 80 << 20
 
 SYSTEM_CONFIG = {
@@ -107,7 +107,7 @@ def prepare_namespaces(memory):
 
 
 def start_cluster(order, memory):
-    """Gives the racks' nodes. The head is in no rack, and runs only this driver."""
+    """Gives the racks' nodes, and as many owners. Those are on the head, which is in no rack."""
     os.environ.update(RIVAL_MEMORY=memory, RAY_TMPDIR=order["folder"])
     cluster = Cluster(shutdown_at_exit=False)
     cluster.add_node(
@@ -133,7 +133,10 @@ def start_cluster(order, memory):
     warm_up = ray.remote(lambda: time.sleep(1))
     for _ in range(2):
         ray.get([warm_up.remote() for _ in range(int(ray.cluster_resources()["CPU"]))])
-    return nodes
+    head = NodeAffinitySchedulingStrategy(cluster.head_node.node_id, soft=False)
+    owners = [Owner.options(scheduling_strategy=head).remote() for _ in nodes]
+    ray.get([owner.submit.remote([], head.node_id, False) for owner in owners])
+    return nodes, owners
 
 
 def kill_fullest_rack(nodes):
@@ -153,41 +156,50 @@ def kill_fullest_rack(nodes):
             process.kill()
 
 
-def are_ready(references):
-    return not references or not ray.wait(references, num_returns=len(references), timeout=0)[1]
+@ray.remote(num_cpus=0)
+class Owner:
+    """Submits jobs, and so keeps their objects' records. One process could not keep up with all."""
 
-
-class Job:
-    """A job, which is handed to Ray whole. `kept` has the makers of all kept files so far."""
-
-    def __init__(self, tasks):
-        self.tasks, self.node, self.results, self.seconds = tasks, None, [], None
-        made = {file for task in tasks for file in task["outputs"]}
-        self.handed = {file for task in tasks for file in task["needs"]} - made
-
-    def can_start(self, kept):
-        return self.handed <= kept.keys() and are_ready([kept[file] for file in self.handed])
-
-    def start(self, kept, node, may_stray):
-        """Nothing here keeps a file alive once its reader has been submitted."""
-        self.node, made = node, {}
-        home = NodeAffinitySchedulingStrategy(node.node_id, True, _spill_on_unavailable=may_stray)
+    def submit(self, tasks, node_id, may_stray):
+        """Gives the makers of the job's kept files. No other file outlives its reader."""
+        home = NodeAffinitySchedulingStrategy(node_id, soft=True, _spill_on_unavailable=may_stray)
         returning = functools.cache(
             lambda count: run_task.options(num_returns=count, scheduling_strategy=home)
         )
-        for task in self.tasks:
-            inputs = [made.pop(file, None) or kept[file] for file in task["needs"]]
+        made, kept = {}, {}
+        for task in tasks:
+            inputs = [made.pop(file, None) or kept.get(file, True) for file in task["needs"]]
             names = [] if task["is_kept"] else [f"out-{at}" for at in range(len(task["outputs"]))]
             outputs = returning(len(task["outputs"])).remote(task["command"], names, *inputs)
             outputs = outputs if len(names) > 1 else [outputs]
             (kept if task["is_kept"] else made).update(zip(task["outputs"], outputs))
-            self.results += outputs if task["is_kept"] else []
+        return kept
 
 
-def run_jobs(order, nodes, memory):
+class Job:
+    """A job's tasks, the kept files that it writes, and those that other jobs hand to it."""
+
+    def __init__(self, tasks):
+        self.tasks, self.node, self.seconds = tasks, None, None
+        self.results = {file for task in tasks if task["is_kept"] for file in task["outputs"]}
+        made = {file for task in tasks for file in task["outputs"]}
+        self.handed = {file for task in tasks for file in task["needs"]} - made
+
+
+def note_progress(awaited, written):
+    """`awaited` has references to submissions, with None, and to kept files' makers, with those."""
+    ready, _ = ray.wait(list(awaited), num_returns=len(awaited), timeout=0)
+    for reference, value in zip(ready, ray.get(ready)):
+        if (file := awaited.pop(reference)) is None:
+            awaited.update((maker, file) for file, maker in value.items())
+        else:
+            written.add(file)
+
+
+def run_jobs(order, nodes, owners, memory):
     """Gives the seconds at which each job succeeded, or None."""
     jobs = [Job(tasks) for tasks in order["jobs"]]
-    queued, running, kept = jobs.copy(), [], {}
+    queued, running, awaited, written = jobs.copy(), [], {}, set()
     task_count, has_lost_rack = sum(len(job.tasks) for job in jobs), False
     start = time.monotonic()
 
@@ -195,22 +207,24 @@ def run_jobs(order, nodes, memory):
         return sum(job.node is node for job in running)
 
     while (queued or running) and time.monotonic() - start < order["deadline_s"]:
-        for job in [job for job in running if are_ready(job.results)]:
-            ray.get(job.results)
+        node = min(nodes, key=load)
+        startable = (job for job in queued if job.handed <= written)
+        if load(node) < JOBS_PER_RACK and (job := next(startable, None)):
+            # The last jobs may use any rack that falls idle.
+            job.node, may_stray = node, len(queued) <= len(nodes)
+            owner = owners[len(queued) % len(owners)]
+            awaited[owner.submit.remote(job.tasks, node.node_id, may_stray)] = None
+            queued.remove(job)
+            running.append(job)
+            continue
+        time.sleep(POLL_PERIOD_S)
+        note_progress(awaited, written)
+        for job in [job for job in running if job.results <= written]:
             job.seconds = time.monotonic() - start
             running.remove(job)
         if not has_lost_rack and os.stat(f"{memory}/progress").st_size >= task_count // 2:
             kill_fullest_rack(nodes)
             has_lost_rack = True
-        node = min(nodes, key=load)
-        startable = (job for job in queued if job.can_start(kept))
-        if load(node) < JOBS_PER_RACK and (job := next(startable, None)):
-            # The last jobs may use any rack that falls idle.
-            job.start(kept, node, may_stray=len(queued) <= len(nodes))
-            queued.remove(job)
-            running.append(job)
-        else:
-            time.sleep(POLL_PERIOD_S)
     runs = os.stat(f"{memory}/progress").st_size
     print(f"Ray ran {runs} tasks for the workload's {task_count}", file=sys.stderr)
     return [job.seconds for job in jobs]
@@ -223,9 +237,9 @@ def main():
     os.dup2(2, 1)
     memory = f"{order['folder']}/memory"
     prepare_namespaces(memory)
-    nodes = start_cluster(order, memory)
+    nodes, owners = start_cluster(order, memory)
     print("started", file=answers)
-    print(json.dumps(run_jobs(order, nodes, memory)), file=answers)
+    print(json.dumps(run_jobs(order, nodes, owners, memory)), file=answers)
     sys.stdin.read()
     os._exit(0)
 
