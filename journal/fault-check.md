@@ -1,0 +1,45 @@
+# Checking the promises from outside
+
+**The problem.** The store's own tests were written by those who wrote the store, and its simulator drives
+only the core. Nothing held real processes, sockets and disks against the promises while they failed under
+load. `crates/check` and [docs/promises.md](../docs/promises.md) were written from the documents and the client
+API. The store's decisions were first read afterwards, to plant bugs in them.
+
+## Choices
+
+Only the first of these was compared by trying; the rest were reasoned, and worked.
+
+- **nftables, not netem.** netem was tried first, and this kernel does not have it. Every host is a network
+  namespace behind one router, and a fault is one table with one `drop` rule, so overlapping faults need no
+  bookkeeping. It needs no root. The price is that there is loss but no delay; a proxy slows the data ports.
+- **Its own launcher.** `regrow::local` puts every node on loopback, where one cannot be cut off from another.
+- **Files follow from two numbers.** A file is a seed and a size, and a task's outputs follow from its inputs'
+  seeds. So the checker knows every right answer, to any range, without running a task or keeping a byte.
+- **Porcupine for reused paths, arithmetic for jobs.** A search is needed only where a path is written more than
+  once. Those paths live in folders of three that are abandoned after five seconds, so a listing can be one atomic
+  step of the model and each search stays small. porcupine-rs was chosen for its deadline. It has a flaw: it
+  depends on criterion, which brought about 30 crates into the lock file.
+- **A change with no answer either has an effect or comes last.** If it could also do nothing at any moment, the
+  search would try every subset of such changes.
+- **The budget's audit is a lower bound.** A killed leader can lose its last lines of trace, and a lost "durable"
+  would look like a broken budget. So the audit starts afresh whenever a worker joins. It is still tight: the worst
+  exposure in each run of the real store was 0.996 to 0.999 of the budget, and with the gate removed it was 2.9.
+- **Everything is read twice at the end,** the second time after all workers are killed, since a copy in memory
+  hides a checkpoint that was wrongly collected.
+- **Bugs are planted by editing a scratch copy,** not behind a feature, so that no build of the product can have
+  one. A unit test fails when an edit no longer fits.
+- **The fuzzer makes values through serde,** not only by damaging bytes, so that they get past the parser and new
+  messages are covered unasked. It has no coverage feedback.
+
+## What the planted bugs taught
+
+The first pass caught five of six. **Evicting a quarantined recipe's last copy was missed.** The drill filled the
+durable disk, had the recipe quarantined, and then wrote one and a half times the cluster's memory. The traces showed
+that this flood was over in 0.7 s. The store never evicts a file while it is being uploaded, and the likely cause
+is that the first doomed rescue uploads outlasted the flood. With a flood of ten seconds the same binary lost three
+files. A fault that is injected is not a fault that bit, and only the planted bug showed the difference.
+
+Two bugs have windows too narrow to leave to chance: acknowledging before logging, and the old disk's vote. The first
+has a drill, and the second opens every run.
+
+RESULTS
