@@ -141,3 +141,10 @@ error cannot regrow its files either, but quarantined nothing. Tests: `end_to_en
 
 Found by an independent review. It and `multiprocessing.Manager` need a Unix socket with a name, which the tracer now
 serves. Test: `python-fork-server-and-manager` in the corpus.
+
+## An upload that was damaged on the way failed for good
+
+Found by the fault run (seed 4, once in 2.2 million operations), while bytes to the workers were being corrupted. The
+worker read a nonsense length for the upload's next piece and answered `Invalid`, so the client gave up, although
+another try would have worked. Nothing wrong was saved. A stream that makes no sense now gives a retryable error.
+Test: `a_put_that_breaks_off_or_lies_leaves_nothing`.

@@ -20,12 +20,9 @@ impl Server {
         object: ObjectId,
         keep: bool,
     ) -> Result<DataReply> {
+        // Even a stream that makes no sense may only have been damaged on the way.
         let broken = |error: io::Error| {
-            let kind = match error.kind() {
-                io::ErrorKind::InvalidData => ErrorKind::Invalid,
-                _ => ErrorKind::TryAgain,
-            };
-            kind.because(format!("the upload of file {id} broke off: {error}"))
+            ErrorKind::TryAgain.because(format!("the upload of file {id} broke off: {error}"))
         };
         let _place = self.stream_place().await?;
         let (cluster, checkpoints) = self.worker.checkpoints()?;

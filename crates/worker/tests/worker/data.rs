@@ -128,6 +128,9 @@ async fn a_put_that_breaks_off_or_lies_leaves_nothing() {
     lying.write_u32(0).await.unwrap();
     write_frame(&mut lying, &ChunkDigests::of(b"said").content()).await.unwrap();
     assert!(reply(&mut lying).await.is_err());
+    let mut damaged = begin(&worker).await;
+    damaged.write_u32(1 << 30).await.unwrap();
+    assert!(reply(&mut damaged).await.unwrap_err().is_retryable());
     worker.until_memory_used(|used| used == ByteCount::ZERO).await;
     assert_eq!(worker.unclaimed, []);
     let honest = rig.put(&worker, b"sent", false).await;
