@@ -42,4 +42,21 @@ files. A fault that is injected is not a fault that bit, and only the planted bu
 Two bugs have windows too narrow to leave to chance: acknowledging before logging, and the old disk's vote. The first
 has a drill, and the second opens every run.
 
-RESULTS
+The second pass caught all six, in 3 to 386 s each. The old disk takes longest, because the cluster that it wrecks
+has its full 300 s to recover before the history is judged.
+
+## Runs
+
+On a shared machine of 32 cores, with a load average between 30 and 160. Each row is a different commit.
+
+| seed | workers | time | faults | operations | rebuilds | recovery | peak memory | violations |
+|---|---|---|---|---|---|---|---|---|
+| 2 | 6 | 5 min | 96 | 450,410 | 10,496 | 20 s | 0.87 | 0 |
+| 4 | 6 | 30 min | 545 | 2,237,504 | 27,696 | 53 s | 0.94 | **2** |
+| 5 | 4 | 15 min | 273 | 889,881 | 10,454 | 26 s | 0.98 | 0 |
+| 1 | 3, on 2 cores, without root | 2 min | 34 | 73,528 | 240 | 6 s | 0.98 | 0 |
+
+Seed 4's two violations were one event: a damaged upload got an error that was not retryable
+([bugs-found.md](bugs-found.md)). The second was the checker's own mistake. It took a write with such an error to have
+happened, and then found no order for what followed. Its outcome now counts as unknown, and the error is still a
+violation. The 30 minutes have not been run again since the fix.

@@ -113,8 +113,11 @@ fn search(operations: &[&Operation], until: Time) -> CheckResult {
     };
     let steps = operations.iter().filter(|it| it.sent <= until).filter_map(|operation| {
         let answer = operation.definite_answer().filter(|_| operation.returned <= until);
-        let returned = if answer.is_some() { operation.returned } else { NEVER };
-        Some(timed(operation.sent, returned, step(&operation.call, answer)?))
+        let step = step(&operation.call, answer)?;
+        // An error that is a violation in itself leaves the outcome open, as no answer does.
+        let is_open =
+            matches!(step, Step::Put(.., None) | Step::Remove(_, None) | Step::Clear(None));
+        Some(timed(operation.sent, if is_open { NEVER } else { operation.returned }, step))
     });
     let steps: Vec<_> = steps.chain([timed(NEVER - 1, NEVER - 1, Step::End)]).collect();
     porcupine_rs::check_operations_timeout(&steps, SEARCH_LIMIT)

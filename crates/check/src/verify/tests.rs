@@ -164,3 +164,12 @@ fn the_audit_adds_up_a_chain_as_far_as_a_durable_file() {
     assert_eq!(worst(r#"{"fact":"durable","file":{"stage":1,"task":0,"output":0}}"#), 0);
     assert_eq!(worst(r#"{"fact":"durable","file":{"stage":9,"task":0,"output":0}}"#), 1);
 }
+
+#[test]
+fn a_write_that_wrongly_fails_for_good_is_one_violation_and_not_two() {
+    let calls = vec![
+        (0, 1, put(A), error(ErrorKind::Invalid)),
+        (2, 3, stat(PATH), error(ErrorKind::NotFound)),
+    ];
+    assert_eq!(broken(calls), [Promise::RetryableErrors]);
+}
