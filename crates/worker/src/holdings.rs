@@ -20,7 +20,7 @@ use crate::{
     outbox::{Outbox, SessionOutbox},
 };
 
-const INVENTORY_PAGE_FILES: usize = 1024;
+const INVENTORY_PAGE_FILES: usize = 256;
 
 /// What the worker holds and does, as the leader sees it.
 pub(crate) struct Holdings {

@@ -29,8 +29,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_INTERVAL_LATE: Duration = Duration::from_millis(200);
 const LATE_AFTER: Duration = Duration::from_secs(30);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
-/// With pages of inventory, this keeps a message to a few MiB.
-const REPORTS_PER_MESSAGE_MAX: usize = 128;
+/// With pages of inventory, this keeps a message to about 60 KiB. The leader keeps a buffer for
+/// each session that is as large as its largest message.
+const REPORTS_PER_MESSAGE_MAX: usize = 8;
 
 /// What lasts from one session to the next.
 pub(crate) struct Sessions {

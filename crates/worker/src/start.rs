@@ -39,6 +39,7 @@ pub fn run(mut config: Config) -> anyhow::Result<()> {
     ensure!(!config.coordinators.is_empty(), "a worker needs the address of a coordinator");
     let threads = fs::read_dir("/proc/self/task").context("a worker needs /proc")?.count();
     ensure!(threads == 1, "a worker must start in a process with one thread, not {threads}");
+    crate::memory::limit_heaps(config.slots);
     let token = Token::read(&config.token_file)?;
     let folder = lock_folder(&mut config.dir)?;
     let tmpfs = Tmpfs::open(Mounts::enter(&config.dir, config.memory)?)?;

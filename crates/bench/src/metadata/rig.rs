@@ -33,7 +33,7 @@ pub(super) const HALF_LOAD: Churn = Churn { outputs: OUTPUTS, files_per_s: Some(
 /// All the workers' memory: a third of 50 million files, for those that are not durable and a cache.
 const MEMORY: ByteCount = ByteCount(16_500_000 * MEAN_FILE_SIZE.0);
 /// So high that the stand-in for storage alone sets the pace of checkpoints.
-const DURABLE_RATE: ByteRate = ByteRate(20_000_000_000_000);
+const DURABLE_RATE: ByteRate = ByteRate(60_000_000_000_000);
 const WARM_UP: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(180);
 const FILES_SAMPLED: u64 = 2000;

@@ -34,8 +34,8 @@ const RUN_TIME_MS: std::ops::Range<u64> = 20..200;
 // These four are a real worker's.
 const SILENCE_MAX: Duration = Duration::from_millis(2500);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-const INVENTORY_PAGE_FILES: usize = 1024;
-const REPORTS_PER_MESSAGE_MAX: usize = 128;
+const INVENTORY_PAGE_FILES: usize = 256;
+const REPORTS_PER_MESSAGE_MAX: usize = 8;
 
 pub(super) type Outbox = mpsc::UnboundedSender<Report>;
 

@@ -43,7 +43,8 @@ impl Core {
         let is_urgent = |copy: &mut FileRef| self.is_urgent(copy) || known.contains(&copy.id);
         let urgent: Vec<_> = copies.extract_if(.., is_urgent).collect();
         urgent.into_iter().for_each(|copy| self.accept_copy(session, copy));
-        copies.reverse();
+        // Copied, so that the memory is this thread's to use again for the stages that it loads.
+        let copies: Vec<_> = copies.iter().rev().copied().collect();
         self.inventories.copies_waiting += copies.len();
         self.inventories.waiting.push_back((session, Part::Copies(copies)));
         self.take_waiting_copies();

@@ -9,6 +9,6 @@ mod tmpfs;
 
 pub(crate) use copy::{Draft, FileCopy};
 pub(crate) use mount::Mounts;
-pub(crate) use own::{return_free_heap, unmap_start_up_code};
+pub(crate) use own::{limit_heaps, return_free_heap, unmap_start_up_code};
 pub(crate) use room::{Reservation, Room, Ticket};
 pub(crate) use tmpfs::{Entry, Tmpfs, allocated, footprint, remove};

@@ -7,6 +7,12 @@ use std::{ffi::c_void, ops::Range};
 
 use rustix::mm::{Advice, madvise};
 
+/// By default each thread gets a heap of its own, whose free end [`return_free_heap`] cannot reach.
+pub(crate) fn limit_heaps(slots: u32) {
+    // SAFETY: it takes no pointer, and only changes what later threads are given.
+    unsafe { libc::mallopt(libc::M_ARENA_MAX, slots.clamp(1, 64) as i32) };
+}
+
 /// The allocator keeps what a burst of work has freed, unless it is asked not to.
 pub(crate) fn return_free_heap() {
     // SAFETY: it takes no pointer, and may be called from any thread.
