@@ -46,7 +46,7 @@ async fn coordinators(dir: &TempDir, terms: [u64; 3]) -> Vec<Arc<Node>> {
         disk.log.blocking_append([entry.clone()]).await.unwrap();
         let node = Node::new(config, member.address.clone(), token.clone(), disk).await.unwrap();
         nodes.push(node.clone());
-        tokio::spawn(async move { crate::serve(&node, listener).await });
+        tokio::spawn(async move { crate::listen::run(&node, listener).await });
     }
     nodes
 }
