@@ -24,7 +24,7 @@ const RECALL_AFTER: Duration = Duration::from_millis(100);
 /// New jobs wait while this share of all memory cannot be freed without the link.
 const PINNED_SHARE_MAX: f64 = 0.5;
 /// New jobs wait while there are this many runs for each slot, whatever those are waiting for.
-const RUNS_PER_SLOT: f64 = 1.5;
+const RUNS_PER_SLOT: f64 = 2.0;
 /// If half of all slots are idle all the same, jobs start one at a time, at least this often.
 const STALLED_START_INTERVAL_MAX: Duration = Duration::from_secs(2);
 /// The most tasks that wait for a spare slot to be audited in.
