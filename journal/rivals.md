@@ -1,0 +1,88 @@
+# The rivals, and how each was made fast
+
+`./dev bench rivals` runs the main job, with its rack loss, on regrow and on four other ways to survive that. A
+slow rival is the easiest way to a good ratio, so every doubt below was settled in the rival's favour.
+
+## What is the same for all
+The workload and its operator binary, the slots, the memory and the durable rate, all derived from one no-store
+run as in `pipelines`. Each loses its fullest rack to `kill -9` when half of its tasks are done. (`pipelines` uses
+half of a run with no fault, which would double this benchmark's length.) The clock starts with the cluster up
+and the stored files loaded. Every kept output is read back afterwards and compared with the no-store run's.
+
+No store reports its own costs. Memory is the growth of the kernel's `Shmem`, sampled ten times a second, and
+`memory_bytes` is its peak. `network_bytes` is all that crossed loopback while the clock ran: copies, durable
+storage and control messages. Both count other work on the machine. Peak memory says little of what a store
+needs, since each fills what it is given with cache. Ray's never falls, because its store keeps its pages.
+
+## Two copies, three copies and write-through
+They run on regrow's own workers. An ordinary cluster is started and loaded; then its coordinator is killed, and
+a rival leader in the benchmark takes over its port and its sessions (`crates/bench/src/rivals/copies`). So the
+huge-page tmpfs, the transfers, the digests and the durable service are the same code, any gain there goes to
+them too, and the product has no flag for them. A task is saved, and its readers may start, once each output is
+on two or three racks, or is durable.
+
+What they are spared:
+- **The tracer and the trials.** Their recipe is `no_lineage`, so tasks get the namespaces only.
+- **Consensus.** Their leader has no log, no disk and no followers, where regrow commits every task through Raft
+  on three coordinators. A real store with copies would have to pay for that too.
+- **Guessing.** Their leader knows each output's size and every future reader from the workload, so no attempt
+  outgrows its reservation, and it evicts the copy that will be read last.
+
+What was done to make them fast:
+- Placement follows the core's: oldest job first, where the inputs are, one attempt ahead, idle slots take others'
+  work, and an attempt stuck behind a straggler is recalled. Every copy is a home, so they have more choice.
+- **A shuffle's transfer is its copy.** All of a reader's inputs are copied to the same workers, where the reader
+  then runs. In a run of 5 jobs that wrote about 28 GB, two copies sent 30.0 GB and three 58.5 GB: hardly more than the
+  copies themselves. regrow sent 8.3 GB.
+- Copying happens while the slot runs its next task. Tasks that wait for copies do not count against starting
+  another job, and jobs start until 70% of memory is pinned, not 50%.
+- Stored inputs are durable from the start and are not copied. Kept outputs would fill all memory, so they go
+  to durable storage in the background, uncompressed unless the link is behind, and their copies are then dropped.
+  A file for whose copy no worker has room goes there too.
+- After the loss, files short of a copy get another, and only tasks that were not yet saved run again.
+- Write-through reads from memory, compresses whatever shrinks, packs a task's outputs into one object, and keeps
+  32 uploads going. Each run prints the rate that it reached: 6.8 of 6.9 MB/s in the first.
+
+Write-through would need a quarter of an hour, so **it runs the first eighth of the jobs** (8 of 64). Jobs differ
+in size, so its jobs an hour and its network bytes are scaled to the whole workload by bytes written.
+
+Not built: letting a reader start before its input is copied. If the only copy were then lost, the task would be
+rerun and trusted to give the same bytes, which is lineage.
+
+## Ray
+Ray 2.60 from PyPI, with lineage reconstruction on and unlimited retries (`crates/bench/src/rivals/ray`). It runs
+in its own network and PID namespaces, so it sees only loopback and ends with its driver. Each task starts the
+operator, with no sandbox and no digests.
+
+What it is given:
+- **One node for each rack**, not each worker: four slots share one object store with four workers' memory, so
+  what would be a transfer for the others is often none. A ninth node holds the head and is never killed.
+- **Durable storage for nothing.** Stored inputs are read in place from a local folder, and kept outputs are written
+  straight to it, with no throttle, network or sync. Were those objects, the loss of a rack would have Ray rerun
+  the finished jobs, since it has no checkpoints. Its spilling goes to local disk, unthrottled too.
+- Memory beside its share, for the files of running tasks and for its Python processes.
+
+What was done to make it fast:
+- The operator needs files, and an object is a range in Ray's arena. So an input is written once to a tmpfs, and an
+  output is mapped and handed over as an out-of-band buffer, which Ray copies once. Both the tmpfs and the arena
+  are on huge pages. A program written for Ray would save those two copies, but would not be the same program.
+- A node holds twice as many tasks as it has slots, and a pipe of tokens lets only one operator run in each slot.
+  So leasing and copying overlap with running, as our one attempt ahead does.
+- Ray has no priorities, so the driver admits jobs, oldest first, and hands each over whole.
+- **Each job stays on one rack**, two at a time, by soft affinity; the last jobs may stray to idle racks. Shuffles
+  then cross no network, and a lost rack costs two jobs, not a piece of every job. We first left placement to Ray.
+  Side by side, with 9 jobs on 8 slots in 3 nodes of a heavily loaded machine:
+
+  | | seconds | network | raylets' CPU | tasks run, for 4,163 |
+  |---|--:|--:|--:|--:|
+  | Ray's own placement | 96.0 | 9.5 GB | 45 s | 5,025 |
+  | a job on a rack | 72.5 | 2.8 GB | 32 s | 4,671 |
+
+- One driver's event thread took 1.7 ms for each task, which would have capped a full run near 570 tasks a second.
+  So jobs are submitted by one actor for each rack, on the head.
+- A dead node is noticed in about 0.3 s. Workers are started before the clock and never retired. Task events,
+  metrics, the dashboard, usage statistics and the memory monitor are off.
+
+Larger transfer chunks, fewer RPC threads and a higher spread threshold, tried together, changed nothing: 18.8 ms
+of raylet for each task against 19.1. What is left is CPU. Beside an operator's 53 ms, a task cost about 12 ms in its
+Python worker (with the two copies), 7 ms in raylets and 4 ms in its owner, on that loaded machine.
