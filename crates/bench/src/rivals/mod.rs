@@ -65,6 +65,8 @@ enum Contender {
 struct Run {
     outcome: Outcome,
     usage: Usage,
+    /// Shows whether a rival was held back by what it must be: the slots, or else the link.
+    limits: Option<String>,
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
@@ -127,7 +129,7 @@ impl Contender {
             Self::Regrow => {
                 let fault = Fault::LoseFullestRack(HalfTime::HalfOfTasksSaved);
                 let run = cluster::run(plan, options, fault, None).await?;
-                Ok(Run { outcome: run.outcome, usage: run.observed.usage })
+                Ok(Run { outcome: run.outcome, usage: run.observed.usage, limits: None })
             }
             Self::TwoCopies => copies::run(plan, options, Protection::Copies(2)).await,
             Self::ThreeCopies => copies::run(plan, options, Protection::Copies(3)).await,

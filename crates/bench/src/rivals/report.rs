@@ -89,7 +89,7 @@ impl<'a> Standings<'a> {
         let header = ["jobs", "seconds", "jobs/h", "share", "peak GB", "mean GB", "net GB"];
         print("", header.map(String::from), "CPU % user / system / idle");
         let gigabytes = |bytes: ByteCount| format!("{:.1}", bytes.0 as f64 / 1e9);
-        for Row { contender, run: Run { outcome, usage }, verdict } in &self.rows {
+        for Row { contender, run: Run { outcome, usage, .. }, verdict } in &self.rows {
             let jobs = outcome.job_times.len();
             let cells = [
                 format!("{}/{jobs}", jobs - verdict.failed_jobs),
@@ -101,6 +101,9 @@ impl<'a> Standings<'a> {
                 gigabytes(usage.network),
             ];
             print(contender.key(), cells, &outcome.cpu.to_string());
+        }
+        for Row { contender, run, .. } in &self.rows {
+            run.limits.iter().for_each(|limits| println!("{}: {limits}", contender.key()));
         }
         if self.row(Contender::WriteThrough).is_some() {
             println!("write_through's jobs/h and net GB are scaled to all jobs by bytes written");

@@ -71,15 +71,13 @@ pub(super) async fn run(plan: &Plan, options: &Options, protection: Protection) 
     let elapsed = job_times.iter().map(|time| time.unwrap_or(plan.deadline)).max();
     let elapsed = elapsed.context("there are no jobs")?;
     let written = leader.lock().uploads.bytes_written;
-    // Shows whether the rival was held back by what it must be: the slots, or else the link.
-    eprintln!(
-        "{:.1} slots were in tasks on average, and durable storage took {} of its {}",
+    let limits = format!(
+        "{:.1} slots busy, {} to durable storage",
         leader.lock().run_time.div_duration_f64(elapsed),
         ByteRate::of(written, elapsed),
-        options.durable_rate
     );
     let outputs = testbed.read_back(plan).await;
-    Ok(Run { outcome: Outcome { elapsed, cpu, job_times, outputs }, usage })
+    Ok(Run { outcome: Outcome { elapsed, cpu, job_times, outputs }, usage, limits: Some(limits) })
 }
 
 /// A leader that knows where the cluster has put the program and the stored files.

@@ -73,7 +73,7 @@ pub(super) async fn run(plan: &Plan, options: &Options) -> Result<Run> {
     let elapsed = job_times.iter().map(|time| time.unwrap_or(plan.deadline)).max();
     let outputs = read_back(plan, scratch.path(), &job_times);
     let outcome = Outcome { elapsed: elapsed.unwrap_or_default(), cpu, job_times, outputs };
-    Ok(Run { outcome, usage })
+    Ok(Run { outcome, usage, limits: None })
 }
 
 fn result_path(folder: &Path, path: &str) -> PathBuf {
