@@ -148,3 +148,8 @@ Found by the fault run (seed 4, once in 2.2 million operations), while bytes to 
 worker read a nonsense length for the upload's next piece and answered `Invalid`, so the client gave up, although
 another try would have worked. Nothing wrong was saved. A stream that makes no sense now gives a retryable error.
 Test: `a_put_that_breaks_off_or_lies_leaves_nothing`.
+
+## A full worker made the leader visit all its copies for each task
+
+Found by `bench metadata` at 6 million files, where eviction took 80% of the leader's core. It cost time and no
+answer, so the benchmark is its only test. [metadata-scale.md](metadata-scale.md) has this and the other bottlenecks.

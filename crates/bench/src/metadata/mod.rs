@@ -67,6 +67,7 @@ pub(crate) async fn run(Arguments { files, workers, window }: Arguments) -> Resu
     end.milliseconds("remove_stall_ms", remove.stall);
     let (first_runs, rebuilds) = (&rig.observed.first_runs, rig.observed.rebuilds.load(Relaxed));
     end.count("tasks_run_twice", first_runs.load(Relaxed) - rig.load.tasks_saved.load(Relaxed));
+    end.count("sessions_broken", rig.observed.sessions_broken.load(Relaxed));
     end.count("tasks_rebuilt", rebuilds);
     Figures::print(&sizes, &end);
     ensure!(rebuilds == 0, "{rebuilds} tasks were rebuilt, though no copy was lost");

@@ -57,6 +57,8 @@ pub(super) struct Observed {
     pub(super) copies: AtomicU64,
     pub(super) first_runs: AtomicU64,
     pub(super) rebuilds: AtomicU64,
+    /// Sessions that ended while their leader went on leading.
+    pub(super) sessions_broken: AtomicU64,
     /// For each task saved since this was last emptied: when it ended, and when that was settled.
     pub(super) commits: Mutex<Vec<(Instant, Instant)>>,
 }
@@ -67,6 +69,7 @@ pub(super) struct StandIn {
     storage: Arc<Storage>,
     observed: Arc<Observed>,
     cluster: Option<ClusterId>,
+    epoch: Option<regrow_core::Epoch>,
     copies: FxHashSet<FileId>,
     running: BTreeMap<(Instant, AttemptId), Running>,
     finished: HashMap<AttemptId, (AttemptResult, Instant)>,
@@ -99,8 +102,8 @@ impl StandIn {
             can_pin: true,
             warnings: Vec::new(),
         };
-        let (cluster, copies, running, finished) = Default::default();
-        Self { info, coordinators, storage, observed, cluster, copies, running, finished }
+        let (cluster, epoch, copies, running, finished) = Default::default();
+        Self { info, coordinators, storage, observed, cluster, epoch, copies, running, finished }
     }
 
     /// Opens one session after another, until it is dropped.
@@ -127,10 +130,12 @@ impl StandIn {
             Ok((first.ok_or_else(|| Status::unavailable("it sent no welcome"))?, commands))
         });
         let (contact, (mut commands, mut messages)) = welcomed.await?;
-        let Some(&Command::Welcome { cluster, heartbeat, .. }) = commands.first() else {
+        let Some(&Command::Welcome { cluster, epoch, heartbeat }) = commands.first() else {
             return Ok(());
         };
         self.cluster = Some(cluster);
+        let is_same_leader = self.epoch.replace(epoch) == Some(epoch);
+        self.observed.sessions_broken.fetch_add(u64::from(is_same_leader), Relaxed);
         self.send_inventory(&outbox);
         let mut heartbeats = interval(heartbeat);
         heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -1,0 +1,143 @@
+# Fifty million files and a thousand workers
+
+Every figure here is from a 32-core VM that was shared with other work, at a load average of 70 to
+200. Rates are lower bounds, and latencies say more about the machine than about the code. Runs were
+made one after another and not alternately, so only large differences mean anything.
+
+## What is measured
+`bench metadata` runs three real coordinators and 996 stand-ins for workers, each on its own
+connection and with a real worker's patience. A job has five stages of 128 tasks and a shuffle, with
+8 outputs a task. One stage is scratch; the others are kept under paths of about 90 bytes. The
+stand-ins have memory for 16.5 million files, and the stand-in for storage lets at most 79% of the
+live files have a checkpoint.
+
+- `commits_per_s` is from idle to idle, while each job that ends has the *oldest* job's files
+  removed. So every commit is matched by a delete, from a stage that may have to be loaded first.
+- `commit_p99_ms` is from a task's end to its `Settle`, under the same churn at 25,000 files a
+  second. `half_peak_p99_ms` is the same at half of the rate just measured.
+- `failover_s` and `restart_s` end with the commit of a task that *ended after* the fault.
+  `failover_job_s` ends with the next whole job, and `failover_located_s` when the new leader knows
+  99% of the copies. Rebuilds wait for that.
+- `rss_gib` is the peak of any coordinator, and `disk_bytes_per_file` includes the log, whose 200 to
+  300 MB is most of the figure at a million files.
+
+| files | 1 million | 10 million | 10 million, before the last fixes | the bar |
+|---|---|---|---|---|
+| `commits_per_s`, and as many deletes | 73,000 | 20,000 | 52,000 | 50,000 |
+| at one output a task | 21,000 | 5,600 | 14,000 | |
+| `commit_p99_ms` | 54 | 67 | 495 | 20 |
+| `disk_bytes_per_file` | 314 | 115 | 89 | 250 |
+| `rss_gib` | 0.63 | 2.77 | 3.25 | 4 |
+| `failover_s` | 1.4 | 2.4 | 2.5 | 3 |
+| `failover_located_s` | 3 | 31 | 71 | |
+| `restart_s` | 1.0 | 1.9 | 2.5 | 10 |
+| an empty replica catches up, s | 0.9 | 1.8 | 2.0 | |
+
+The two low rates in the middle were measured while a thousand-node cluster ran on the same machine.
+**No run has reached 50 million.** One from before the last fixes was stopped at about 30 million,
+growing by about 50,000 files a second, with 2.2 GiB on disk and a leader of 4.4 GiB.
+
+At 10 million, listing a prefix of a million files took 11 s and removing it 67 s, both under the
+churn. Another client's slowest `stat` meanwhile took 57 ms and 558 ms. No task was run twice, but 55
+were rebuilt, which fails the benchmark. The cause was not found. Our guess is sessions that broke while
+the machine was most loaded; `sessions_broken` was added afterwards to tell.
+
+## The bottlenecks, in the order met
+At a million files, with deletes keeping pace:
+
+| | files a second | at one output a task |
+|---|---|---|
+| as first measured | 25,000 | 9,800 |
+| mimalloc, and more threads for connections | 57,000 | 18,000 |
+| one record for a task's checkpoints and removals, one search a write | 62,000 to 73,000 | 18,000 to 21,000 |
+
+**The allocator.** `_int_malloc` and its kin were about 40% of the core's thread. Reports are
+allocated on one thread and freed on another, and commands the other way. mimalloc for the whole
+binary was a mistake twice over: an idle worker grew by 5 MiB, and the sandbox's launcher, and once a
+worker, died of protection faults. We did not find out why; they stopped when only coordinators used
+it, which is what ships.
+
+**Connections.** One thread for RPC is right for 32 workers (metadata-store.md). With a thousand it
+spends half as much as the core does, and Raft shares it. Connections past the first hundred
+or so go to four more threads, so a small cluster pays nothing.
+
+**Keys.** A file cost seven writes in its life, and each write four searches of the overlay's tree:
+`memcmp` and the tree were a third of the core. Now 16 neighbouring outputs share one record for their
+checkpoints and removals, a write searches once, and applied writes go in one pass.
+
+**A scan of every copy on a worker.** At 6 million files the rate collapsed, with 80% of the core in
+eviction. A cache that held only copies worth keeping was rotated in full for each task. With the
+hundred copies of a worker in the main job nobody could have noticed. A look now passes over 32.
+
+**Inventories.** Taken as they came, ten million copies would stand in front of every commit and
+heartbeat. We did not measure that version at size. Copies that running jobs need are now taken at
+once, and the rest about 4,000 to a batch. At 10 million, commits resumed in 2.5 s and no worker was
+lost, but locating everything took 71 s. Much of that was our own load: it removed old jobs
+meanwhile, and each reported copy of a collected stage cost a scan over that stage's deleted records.
+A point lookup now comes first, and it took 31 s.
+
+**The leader's memory** was 3.25 GiB at 10 million files and 4.1 GiB at about 16 million. Four things
+were cut together, which gave 2.77 GiB at 10 million: tonic keeps for each session a buffer as large as
+its largest message, which was a whole inventory; waiting copies sat in the heaps of other threads;
+the block cache went from 512 to 256 MiB; and a file has room for one holder in place, not two.
+Memory follows the copies in the cluster and their ancestors, not the number of files.
+
+**Removing a large prefix** started each page from the top, over all that it had just deleted. The
+leader now remembers where the last page ended, and forgets that if a path appears behind it.
+
+A wrong guess in the benchmark itself: with a 30 s budget every job stopped at the gate. When results
+take longer to reach an overloaded leader than tasks take to run, no two tasks are *certain* to have
+overlapped, so a stage's width is 1. That is the safe answer. The benchmark uses the default budget.
+
+## A thousand nodes
+| workers | 10 | 100 | 996 |
+|---|---|---|---|
+| tasks a second | 1,100 | 3,300 | 3,200 |
+| the leader's CPU a task, µs | 207 | 72 | 128 |
+| the largest idle worker, RSS / PSS in MiB | 18.7 / 5.1 | 17.6 / 3.5 | 17.1 / 2.9 |
+| killed with the leader / false deaths / failed jobs | 2 / 0 / 0 | 12 / 0 / 0 | 120 / 0 / 0 |
+
+The growth in the leader's CPU is 1.76, which **misses the bar of 1.5**. Shorter runs gave 1.82 and 1.26.
+
+**An idle worker** had 24.9 MiB resident after a few jobs, and a PSS of 2 to 3: nearly all of it was
+shared pages of the one binary, which the kernel maps sixteen at a time. Gathering start-up code in the
+linker saved 2 MiB. Unmapping code once start-up is over saved about 5 more; that lowers RSS and frees
+no memory, which is why PSS is reported too. The worker that uploads the runtime then still had 22,
+of which 4 were the free ends of two threads' heaps. `malloc_trim` alone did not reach those, and one
+heap for each slot did.
+
+**Heartbeats** are most of the growth in the leader's CPU for a task: a thousand idle workers cost
+0.26 of a core, and 0.16 to 0.20 once the core took heartbeats at its ticks instead of waking for each. This
+machine runs no more tasks with 996 workers than with 100, so ten times the heartbeats are charged to
+the same tasks, which real machines would not do. Leaving out heartbeats while other messages flow
+would remove most of the rest. It would also halve the margin before a worker is doubted, so we did not.
+
+## Scans that remain
+Each tick looks at every worker three times (silence, recalls, drains). Losing a session visits the
+workers' turns and all uploads. A batch in which a copy is lost visits the inputs of all attempts. A
+task that does not suit its worker looks at all workers. Eviction by cost sorts one worker's copies,
+once for each tenth of its memory. None showed in a profile at this size.
+
+The real limit is that **a stage is loaded, reviewed and collected whole**, at a microsecond or more a
+file. The benchmark's stages have 1,024 files. One of the permitted 4 million would stop the leader
+for seconds. The search for orphans also asks the catalog about every object, every ten minutes.
+
+## Where one group ends
+At the core's one thread: about 12 µs a file on this loaded machine with deletes and checkpoints, and
+50 µs a task at one output. Its profile is flat now, and mostly cache misses. The log and the followers
+are far from busy, but compaction takes most of a core on each coordinator. The other end is RAM, at
+about 200 bytes for each copy in the cluster: 4 GiB is some 15 million copies. Durable files with no
+copy cost only disk, under 100 bytes each. So the targets sit near the end of one group in both
+rate and RAM, and a full run on a quiet machine has yet to show on which side.
+
+## Ten thousand workers and a billion files
+This is arithmetic, not measurement. A billion files are under 100 GB on each coordinator, which RocksDB
+holds easily, though an empty replica then takes minutes. The rest does not fit: ten times the commits
+are six or more cores' worth, 200 million copies are 40 GB, and a new leader would need minutes to
+locate them. So buckets go to about twenty groups, as the ids already allow, each no larger than the
+one measured here, and a failover touches a twentieth of the files.
+
+Workers must then not talk to every group: 20,000 heartbeats a second are two cores for *each* leader.
+Either a group leases a pool of about a thousand workers, or one small group tracks who is alive and
+tells the others. Pools are simpler, and keep admission in one place. Before either, stages should be
+loaded in parts, and inventories should be sent as ranges of a stage's outputs.
