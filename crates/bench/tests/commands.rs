@@ -75,7 +75,8 @@ fn jobs_that_do_not_fit_in_memory_end_with_the_right_outputs() {
     let stdout = stdout_of("pressure --slots 3 --memory 16MiB --durable-rate 30MB/s").unwrap();
     let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
     assert!(line["failed_jobs"] == 0 && line["lost_files"] == 0, "{stdout}");
-    assert!(line["peak_memory_over_limit"].as_f64() > Some(0.5), "{stdout}");
+    let peak = line["peak_memory_over_limit"].as_f64().unwrap();
+    assert!(peak > 0.5 && peak <= 1.05, "{stdout}");
 }
 
 #[test]

@@ -120,7 +120,11 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
             let path = plot::draw(&arguments.plots, &case.scenario, &named)?;
             println!("Exposure, backlog and memory over the day are drawn in {}.", path.display());
         }
-        failed_jobs += unprotected.jobs_failed + protected[0].jobs_failed;
+        // A job that never ends counts too. The rival policies are here to show how they fail.
+        let times = unprotected.job_times.iter().chain(&protected[0].job_times);
+        failed_jobs += times.filter(|time| time.is_none()).count();
+        let exposure = figures.iter().map(|it| it.worst_exposure_over_budget).fold(0.0, f64::max);
+        ensure!(exposure <= 1.0, "exposure reached {exposure} budgets in {}", case.key);
         results[case.key] = figures[0].to_json();
     }
     let headline = json!({
@@ -132,7 +136,7 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
         "cases": results,
     });
     println!("{headline}");
-    ensure!(failed_jobs == 0, "{failed_jobs} simulated jobs failed under the shipped policy");
+    ensure!(failed_jobs == 0, "{failed_jobs} simulated jobs failed or did not end");
     Ok(())
 }
 

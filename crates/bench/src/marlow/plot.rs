@@ -57,6 +57,7 @@ fn draw_panel(
     let mut chart = ChartBuilder::on(area)
         .caption(title, ("sans-serif", 18))
         .margin(8)
+        .margin_right(20)
         .x_label_area_size(34)
         .y_label_area_size(50)
         .build_cartesian_2d(0.0..hours, 0.0..values.fold(1.0, f64::max) * 1.05)?;

@@ -22,8 +22,6 @@ pub struct Outcome {
     /// The time from each job's submission to its end, in the order of submission. None if it failed
     /// or did not end in time.
     pub job_times: Vec<Option<Duration>>,
-    /// How many jobs failed.
-    pub jobs_failed: usize,
     /// When the last job ended, or the run was stopped.
     pub length: Duration,
     /// The fewest bytes that could have kept all jobs within the budget.
@@ -170,7 +168,6 @@ impl Day<'_> {
             (Some(index), Ok(Response::Job(info))) if info.state.is_final() => {
                 let time = (info.state == JobState::Succeeded).then_some(info.elapsed);
                 self.outcome.job_times[index] = time;
-                self.outcome.jobs_failed += usize::from(time.is_none());
                 self.jobs_left -= 1;
                 let at = self.world.now() + self.scenario.output_life;
                 self.steps.add(at, Step::RemoveOutputs(index, info.id));

@@ -131,6 +131,18 @@ impl World {
         self.connect_soon(id);
     }
 
+    /// Keeps the outputs of unsettled results, for the reason given at [`Command::Drop`].
+    fn drop_copies(&mut self, id: WorkerId, files: &[FileRef]) {
+        let worker = &mut self[id];
+        for file in files {
+            let mut results =
+                worker.finished.values().filter(|it| it.attempt.task == file.id.maker());
+            if !results.any(|result| outputs_of(result).any(|output| output == *file)) {
+                worker.memory.drop_copy(file);
+            }
+        }
+    }
+
     pub(super) fn obey(&mut self, id: WorkerId, session: SessionId, command: Command) {
         let Some(current) = self.session(id, session) else { return };
         current.unanswered = 0;
@@ -143,7 +155,7 @@ impl World {
             Command::Alive => {}
             Command::Run(spec) => self.begin_attempt(id, spec),
             Command::Settle(attempts) => attempts.into_iter().for_each(|a| self.settle(id, a)),
-            Command::Drop(files) => files.iter().for_each(|file| self[id].memory.drop_copy(file)),
+            Command::Drop(files) => self.drop_copies(id, &files),
             Command::Upload { object, files, .. } => self.upload(id, object, files),
             Command::Fetch(source) => self.order(id, session, source),
             Command::DeleteObjects(objects) => self.delete_objects(objects),
