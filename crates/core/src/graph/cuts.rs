@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Graph;
-use crate::{ByteCount, StageId, policy::Cut};
+use crate::{ByteCount, FileId, StageId, policy::Cut};
 
 /// Only cuts at this many of the newest stages are offered.
 const LOOK_BACK_STAGES: usize = 64;
@@ -40,6 +40,16 @@ impl Ancestry {
             }
         };
         Self { nodes: ids.iter().map(node).collect() }
+    }
+
+    /// Offers cuts at finished stages that lack files too, if those are all on their way back.
+    pub(crate) fn expect_files(&mut self, graph: &Graph, is_coming: impl Fn(FileId) -> bool) {
+        for node in self.nodes.iter_mut().filter(|node| !node.is_open && node.bytes.is_none()) {
+            let stage = &graph[node.id];
+            let will_be_whole =
+                stage.files().all(|(id, file)| file.is_available() || is_coming(id));
+            node.bytes = will_be_whole.then(|| stage.tally.bytes_not_durable());
+        }
     }
 
     /// The charges so far of the stage and its ancestors.

@@ -63,6 +63,7 @@ pub(super) struct Cutting {
     pub(super) demand: ByteRate,
     stages_finished: u32,
     charges_finished: Duration,
+    bytes_finished: ByteCount,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -92,8 +93,14 @@ struct Chosen {
 }
 
 impl Cutting {
-    pub(super) fn observe_stage(&mut self, charge: Duration) {
+    /// The mean size of the job's finished stages.
+    pub(super) fn stage_bytes(&self) -> ByteCount {
+        ByteCount(self.bytes_finished.0 / u64::from(self.stages_finished.max(1)))
+    }
+
+    pub(super) fn observe_stage(&mut self, charge: Duration, bytes: ByteCount) {
         self.stages_finished += 1;
+        self.bytes_finished += bytes;
         self.charges_finished = self.charges_finished.saturating_add(charge);
     }
 }
@@ -174,6 +181,10 @@ impl Core {
             return;
         }
         let Some(Chosen { stages, deadline: Some(_), .. }) = self.choose_cut(job) else { return };
+        // A cut that is being regrown is worth the wait: the job cannot get far without its files.
+        if !stages.iter().all(|&id| self.graph[id].can_be_cut()) {
+            return self.rest(job, self.settings.budget / RECHECKS_PER_BUDGET);
+        }
         let files = stages.iter().flat_map(|&id| self.graph[id].files_where(File::can_upload));
         let mut room = self.link.rate().bytes_in(self.settings.budget / INSTALMENTS_PER_BUDGET);
         let instalment = files.enumerate().take_while(|&(index, file)| {
@@ -217,7 +228,8 @@ impl Core {
         let worst = sinks.max_by_key(Ancestry::exposure)?;
         let remaining = worst.remaining(stage_charge);
         let held = job.held.iter().find(|&&task| self.is_held_for_cut(task));
-        let ancestry = held.map_or(worst, |task| Ancestry::of(&self.graph, task.stage));
+        let mut ancestry = held.map_or(worst, |task| Ancestry::of(&self.graph, task.stage));
+        ancestry.expect_files(&self.graph, |file| self.runs.by_task.contains_key(&file.maker()));
         let (cuts, mut stages): (Vec<_>, Vec<_>) = ancestry.cuts().into_iter().unzip();
         if cuts.is_empty() {
             return None;

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     AttemptId, AttemptKey, ByteCount, Command, ErrorKind, FileId, Input, Moment, Purpose, Seed,
-    SessionId, TaskId, TaskSpec,
+    SessionId, TaskId, TaskSpec, graph::Stage,
 };
 
 /// A task that has been running on this many workers when they were lost is taken to be the cause.
@@ -27,6 +27,12 @@ const CROWDED: f64 = 0.3;
 /// One whose inputs are there does so above this share, and leaves if it finds this much more room.
 const CROWDED_HOME: f64 = 0.7;
 const GAIN_TO_LEAVE_HOME: f64 = 0.15;
+/// A run leaves its job's rack if it finds no worker there that it would fill less than this.
+const CROWDED_RACK: f64 = 0.6;
+/// A run's successors stay on its worker, and may be far larger. So each counts for this share of memory more
+/// when workers are compared. Those of one job grow all at once.
+const GROWTH: f64 = 0.05;
+const GROWTH_OF_SAME_JOB: f64 = 0.3;
 
 pub(super) struct Attempt {
     pub(super) task: TaskId,
@@ -74,13 +80,23 @@ impl Core {
             Some(saved) => {
                 (saved.files.iter().map(|file| footprint(file.content.size)).sum(), ByteCount::ZERO)
             }
-            None if stage.tasks_saved == 0 => (ByteCount::ZERO, OUTPUT_ESTIMATE_MIN.max(inputs)),
+            None if stage.tasks_saved == 0 => (ByteCount::ZERO, self.first_guess(stage, inputs)),
             None => {
                 (ByteCount::ZERO, stage.tally.bytes().scaled(1.25 / f64::from(stage.tasks_saved)))
             }
         };
         let outputs_guess = outputs_guess.max(outgrown + outgrown);
         Demand { inputs, outputs_min: outgrown.max(known), outputs_guess }
+    }
+
+    /// A guess at a task's outputs when none of its stage is saved: its share of its job's mean stage.
+    /// Going by its inputs would reserve twice a huge stage's size just when memory is shortest, and
+    /// nearly nothing after a small one (journal/checkpoint-choice.md).
+    fn first_guess(&self, stage: &Stage, inputs: ByteCount) -> ByteCount {
+        let job = self.jobs.open.get(&stage.plan.program().job);
+        let mean = job.map(|job| job.cutting.stage_bytes()).filter(|&mean| mean > ByteCount::ZERO);
+        let share = mean.map(|mean| mean.scaled(1.0 / f64::from(stage.plan.tasks)));
+        share.unwrap_or(inputs).max(OUTPUT_ESTIMATE_MIN)
     }
 
     /// Gives a ready run to `picked`, or to another worker if it does not suit that one.
@@ -117,6 +133,7 @@ impl Core {
 
     /// A much emptier worker for a run that would crowd `picked`. One full worker is enough to lose
     /// a file of every cut that crosses it, or to spill, and a fetch costs far less than either.
+    /// A run that moves, or must fetch anyway, goes to its job's rack if there is room there.
     fn roomier(&mut self, task: TaskId, demand: &Demand, picked: SessionId) -> Option<SessionId> {
         let local = self.bytes_held(picked, task);
         let bytes = demand.inputs + demand.outputs_within(self.workers[picked].info.memory);
@@ -124,13 +141,41 @@ impl Core {
         let is_home = local + local > demand.inputs;
         let (crowded, gain) =
             if is_home { (CROWDED_HOME, GAIN_TO_LEAVE_HOME) } else { (CROWDED, 0.0) };
-        if fullness <= crowded {
+        let is_crowded = fullness > crowded;
+        if (is_crowded || !is_home)
+            && let Some(rack) = self.rack_for(task)
+        {
+            let others = self.some_idle_in(&rack);
+            if let Some((emptiest, least)) = self.emptiest(&others, task, bytes)
+                && least <= CROWDED_RACK
+            {
+                return Some(emptiest);
+            }
+        }
+        if !is_crowded {
             return None;
         }
-        let others = self.some_vacant(fullness > CROWDED_HOME).into_iter();
-        let others = others.map(|other| (other, self.fullness(other, bytes)));
-        let (emptiest, least) = others.min_by(|one, other| one.1.total_cmp(&other.1))?;
+        let others = self.some_vacant(fullness > CROWDED_HOME);
+        let (emptiest, least) = self.emptiest(&others, task, bytes)?;
         (least + gain < fullness).then_some(emptiest)
+    }
+
+    /// Which of these workers is the least likely to overflow with a run of `bytes`, and how full it would be.
+    fn emptiest(
+        &self,
+        workers: &[SessionId],
+        task: TaskId,
+        bytes: ByteCount,
+    ) -> Option<(SessionId, f64)> {
+        let job = |task: TaskId| self.graph[task.stage].plan.program().job;
+        let growth = |other| if job(other) == job(task) { GROWTH_OF_SAME_JOB } else { GROWTH };
+        let outlook = |&session: &SessionId| {
+            let (worker, fullness) = (&self.workers[session], self.fullness(session, bytes));
+            let tasks = worker.attempts.iter().map(|id| self.runs.attempts[id].task);
+            let growth: f64 = tasks.chain(worker.parked.iter().copied()).map(growth).sum();
+            (fullness + growth, (session, fullness))
+        };
+        Some(workers.iter().map(outlook).min_by(|one, other| one.0.total_cmp(&other.0))?.1)
     }
 
     /// How much of a task's inputs a worker has.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use hashlink::LinkedHashMap;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use super::{Core, copies::footprint, link::Reason};
-use crate::{ByteCount, FileId, Moment, SessionId};
+use super::{Core, copies::footprint, jobs::Job, link::Reason};
+use crate::{ByteCount, FileId, Moment, SessionId, graph::Stage};
 
 /// [`Cached`] copies may fill this share of a worker's memory. The rest is headroom, so that a task
 /// that outgrows its estimate seldom has to wait.
@@ -16,6 +16,8 @@ const LIVE_SHARE_MAX: f64 = 0.9;
 const LIVE_SHARE_GOAL: f64 = 0.8;
 /// A file that is this many times smaller than its inputs is checkpointed before it is dropped.
 const SHRINKAGE_WORTH_SAVING: f64 = 2.0;
+/// A stage is [`Cost::Promising`] below this share of its job's mean.
+const PROMISING_SHARE_MAX: f64 = 0.3;
 /// How many [`Cached`] copies one look passes over. The next goes on from there. Without a limit, a
 /// worker whose cache holds only copies worth keeping would have all of them visited for each task.
 const PASSED_OVER_MAX: usize = 32;
@@ -69,6 +71,8 @@ enum Cost {
     DurableAndAwaited,
     /// Nobody is waiting to read it, and it can be regrown.
     Recomputable,
+    /// Deleted, but of a stage that is small for its job, and so likely to be one of its next cuts.
+    Promising,
     /// Deleted, but some job counts on it for its next cut. Without this one file, that job must
     /// save another cut, which is usually many times larger.
     Favoured,
@@ -140,7 +144,7 @@ impl Core {
             let Some(file) = self.workers[session].cached.take_oldest() else { return };
             match self.cost_of_evicting(file) {
                 _ if self.graph[file].readers > 0 => {}
-                Some(Cost::Root) => {
+                Some(Cost::Root | Cost::Promising) => {
                     self.workers[session].cached.touch(file, self.graph[file].content.size);
                 }
                 // It keeps its turn, but no longer counts as room.
@@ -169,8 +173,10 @@ impl Core {
         let mut spills = Vec::new();
         for (cost, _, file) in candidates {
             // What costs the link a read or a write is given up only when there is no other way.
-            let needs_link =
-                matches!(cost, Cost::DurableAndAwaited | Cost::Favoured | Cost::Checkpoint);
+            let needs_link = matches!(
+                cost,
+                Cost::DurableAndAwaited | Cost::Promising | Cost::Favoured | Cost::Checkpoint
+            );
             let excess = self.excess(session, if needs_link { 1.0 } else { LIVE_SHARE_GOAL });
             if cost == Cost::Checkpoint && excess > leaving {
                 leaving += footprint(self.graph[file].content.size);
@@ -192,7 +198,7 @@ impl Core {
     /// last; and of cuts, the largest, since another is then nearly as good.
     fn turn_to_go(&self, file: FileId, cost: Cost) -> u64 {
         match cost {
-            Cost::Favoured => !self.graph[file.stage].tally.bytes().0,
+            Cost::Promising | Cost::Favoured => !self.graph[file.stage].tally.bytes().0,
             _ if self.graph[file].readers > 0 => !file.stage.0,
             _ => file.stage.0,
         }
@@ -207,11 +213,15 @@ impl Core {
         } else if is_root && file.readers == 0 {
             Cost::Root
         } else if !stage.is_live(file) {
-            let is_favoured = stage.favoured_by > 0
-                && stage.can_be_cut()
-                && !file.is_durable()
-                && file.holders.len() == 1;
-            if is_favoured { Cost::Favoured } else { Cost::Deleted }
+            if file.is_durable() || file.holders.len() > 1 {
+                Cost::Deleted
+            } else if stage.favoured_by > 0 {
+                Cost::Favoured
+            } else if self.is_promising(stage) {
+                Cost::Promising
+            } else {
+                Cost::Deleted
+            }
         } else if !file.is_durable() && !self.graph.is_recomputable(id.stage) {
             Cost::Checkpoint
         } else if file.holders.len() > 1 {
@@ -224,6 +234,15 @@ impl Core {
                 (false, _) => Cost::Checkpoint,
             }
         })
+    }
+
+    /// Whether a stage is far smaller than most of its job's. It need not be finished or whole: its
+    /// first files are consumed before its last are made, and a rebuild brings back lost ones.
+    fn is_promising(&self, stage: &Stage) -> bool {
+        let job = stage.plan.program.as_ref().and_then(|program| self.jobs.open.get(&program.job));
+        let share_saved = f64::from(stage.tasks_saved) / f64::from(stage.plan.tasks);
+        let most = |job: &Job| job.cutting.stage_bytes().scaled(PROMISING_SHARE_MAX * share_saved);
+        job.is_some_and(|job| stage.tally.bytes() < most(job))
     }
 
     /// Whether a file is far smaller than what it was made from. With memory full, that will have

@@ -39,6 +39,8 @@ pub(super) struct Job {
     /// Its finished tasks that the gate is holding.
     pub(super) held: BTreeSet<TaskId>,
     pub(super) cutting: Cutting,
+    /// The rack that its tasks run in, as far as there is room.
+    pub(super) rack: Option<String>,
     watchers: Vec<RequestId>,
 }
 
@@ -112,6 +114,7 @@ impl Core {
             sinks,
             held: BTreeSet::new(),
             cutting: Cutting::default(),
+            rack: None,
             watchers: Vec::new(),
             record,
         };
@@ -171,10 +174,11 @@ impl Core {
     /// Closes a stage whose tasks are all saved, and its job if it was the last.
     pub(super) fn finish_stage(&mut self, stage: StageId) {
         let charge = self.graph[stage].full_charge(self.settings.budget_slots);
+        let bytes = self.graph[stage].tally.bytes();
         let id = self.graph[stage].plan.program().job;
         self.close_stage(stage);
         let job = self.jobs.open.get_mut(&id).expect("an open stage's job is open");
-        job.cutting.observe_stage(charge);
+        job.cutting.observe_stage(charge, bytes);
         job.open_stages -= 1;
         if job.open_stages == 0 {
             self.end_job(id, JobState::Succeeded);

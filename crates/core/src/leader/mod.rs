@@ -18,6 +18,7 @@ mod link;
 mod namespace;
 mod placement;
 mod plan;
+mod racks;
 mod reads;
 mod recipes;
 mod records;

@@ -16,7 +16,7 @@ use crate::{ByteCount, Moment, Purpose, SessionId, TaskId};
 /// A file with more holders than this is taken to be everywhere.
 const WIDELY_HELD: usize = 4;
 /// How many workers are compared, to find an empty one.
-const PROBES: usize = 8;
+pub(super) const PROBES: usize = 8;
 /// How long a new leader waits for workers to say what they are running before it starts anything.
 const ADOPTION_WINDOW: Duration = Duration::from_millis(500);
 /// An attempt that has waited this long behind another is moved, if some worker is idle.
@@ -37,7 +37,7 @@ pub(super) struct Placement {
     /// Ready runs that one has. Each is in that worker's own set too.
     homed: BTreeSet<Rank>,
     /// Workers with a free slot.
-    idle: BTreeSet<SessionId>,
+    pub(super) idle: BTreeSet<SessionId>,
     /// Workers with no free slot, but room for an attempt to wait.
     roomy: BTreeSet<SessionId>,
     /// Workers whose load or whose own runs have changed.

@@ -13,6 +13,7 @@ use super::{
     Core,
     drain::Drain,
     eviction::{Cached, Shortage},
+    racks::Racks,
     runs::Rank,
 };
 use crate::{
@@ -49,6 +50,7 @@ pub(super) struct Workers {
     /// The memory and the slots of all workers that have a session.
     pub(super) memory: ByteCount,
     pub(super) slots: u64,
+    pub(super) racks: Racks,
     last_tick: Moment,
 }
 
@@ -104,6 +106,7 @@ impl Workers {
             crowded: BTreeSet::new(),
             memory: ByteCount::ZERO,
             slots: 0,
+            racks: Racks::default(),
             last_tick: now,
         }
     }
@@ -238,6 +241,7 @@ impl Core {
         let Some(record) = self.admit_incarnation(session, &info) else { return };
         self.workers.members.insert(name.clone(), Member { record, session: Some(session) });
         let is_foreign = cluster.is_some_and(|cluster| cluster != self.cluster);
+        self.workers.racks.join(session, &info);
         self.workers.memory += info.memory;
         self.workers.slots += u64::from(info.slots);
         self.workers.sessions.insert(session, Worker::new(info, is_foreign));
@@ -382,6 +386,7 @@ impl Core {
         let worker = self.workers.sessions.remove(&session).expect("the session is open");
         self.workers.turns.retain(|&other| other != session);
         self.workers.crowded.remove(&session);
+        self.workers.racks.leave(session, &worker.info);
         self.workers.memory -= worker.info.memory;
         self.workers.slots -= u64::from(worker.info.slots);
         self.note_load(session);

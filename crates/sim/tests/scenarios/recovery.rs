@@ -106,3 +106,16 @@ fn a_drained_worker_leaves_nothing_to_rebuild() {
     assert!(!world.is_running(leaving));
     assert_eq!(rebuilds(&world), 0);
 }
+
+#[test]
+fn where_racks_are_large_each_job_keeps_to_one_and_so_the_loss_of_another_costs_it_nothing() {
+    let mut world = World::new(Config { workers: 8, rack_size: 4, slots: 16, ..without_cuts() });
+    let jobs = ["/first", "/second"].map(|folder| world.submit(shuffle(folder)));
+    jobs.into_iter().for_each(|job| _ = world.await_job(job));
+
+    world.rack(1).into_iter().for_each(|worker| world.kill(worker));
+    (0..4).for_each(|task| _ = world.read(&part("/first", task)).unwrap());
+    assert_eq!(rebuilds(&world), 0);
+    (0..4).for_each(|task| _ = world.read(&part("/second", task)).unwrap());
+    assert_eq!(rebuilds(&world), 8);
+}
