@@ -1,7 +1,7 @@
 //! The policies for choosing checkpoints that are not shipped, kept so that they can be
 //! measured again.
 
-use regrow_core::policy::{Choice, Cut, CutPolicy, Link, Pipeline};
+use regrow_core::policy::{self, Choice, CutPolicy, Link, Pipeline};
 
 /// Whenever the link has room, save the oldest files that are still in memory.
 pub struct OldestFirst;
@@ -21,16 +21,32 @@ impl CutPolicy for Edge {
     }
 }
 
-/// The shipped choice of cut, but always at four fifths of the budget.
-pub struct FixedLead;
+/// The shipped choice of cut, but as late as the link and the job's stages seem to allow.
+pub struct AdaptiveLead;
 
-impl CutPolicy for FixedLead {
-    fn choose(&self, pipeline: &Pipeline, _: &Link) -> Option<Choice> {
-        let Pipeline { budget, exposure, remaining, is_held, .. } = *pipeline;
-        let price = |cut: &Cut| cut.bytes.0 as f64 / cut.relief.as_secs_f64().max(1e-9);
-        let cuts = pipeline.cuts.iter().map(price).enumerate().rev();
-        let (cut, _) = cuts.min_by(|(_, one), (_, other)| one.total_cmp(other))?;
-        let is_near = exposure + remaining > budget && exposure > budget.mul_f64(0.8);
+impl AdaptiveLead {
+    /// The policy is asked only when a stage finishes, and the next stage may be a long one.
+    const MARGIN_STAGES: u32 = 2;
+    /// The shares of other pipelines' cuts that are taken to go first.
+    const BACKLOG_SHARE: f64 = 0.25;
+    const PLANNED_SHARE: f64 = 0.1;
+    /// The most of the budget that is allowed for the link, since a cheaper cut is likely to come.
+    const LINK_SHARE_MAX: f64 = 0.25;
+    /// By how much the rest of a job may overrun the guess.
+    const OVERRUN: f64 = 1.2;
+}
+
+impl CutPolicy for AdaptiveLead {
+    fn choose(&self, pipeline: &Pipeline, link: &Link) -> Option<Choice> {
+        let Pipeline { budget, exposure, remaining, stage_charge, is_held, .. } = *pipeline;
+        let Choice { cut, .. } = policy::shipped().choose(pipeline, link)?;
+        let ahead =
+            link.backlog.scaled(Self::BACKLOG_SHARE) + link.planned.scaled(Self::PLANNED_SHARE);
+        let on_link = link.rate.time_for(ahead + pipeline.cuts[cut].bytes);
+        let lead =
+            on_link.min(budget.mul_f64(Self::LINK_SHARE_MAX)) + stage_charge * Self::MARGIN_STAGES;
+        let slack = budget.saturating_sub(exposure);
+        let is_near = remaining.mul_f64(Self::OVERRUN) > slack && slack <= lead;
         Some(Choice { cut, is_due: is_held || is_near })
     }
 }

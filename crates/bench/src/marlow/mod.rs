@@ -19,7 +19,7 @@ use regrow_core::{ByteCount, policy};
 use regrow_sim::{
     PolicyMaker,
     marlow::{Outcome, Scenario},
-    policies::{Edge, FixedLead, OldestFirst},
+    policies::{AdaptiveLead, Edge, OldestFirst},
 };
 use serde_json::json;
 
@@ -28,7 +28,7 @@ use crate::report::{announce, print_table};
 /// The shipped policy is first.
 const POLICIES: [(&str, PolicyMaker); 4] = [
     ("cheapest cut (shipped)", policy::shipped),
-    ("cheapest cut at 80%", || Box::new(FixedLead)),
+    ("cheapest cut, adaptive lead", || Box::new(AdaptiveLead)),
     ("Edge", || Box::new(Edge)),
     ("oldest first", || Box::new(OldestFirst)),
 ];

@@ -1,28 +1,18 @@
-//! The shipped policy: the cut that buys the most exposure per byte, as late as the link allows.
+//! The shipped policy: the cut that buys the most exposure per byte, at four fifths of the budget.
 //!
 //! Every stage that finishes is another cut to choose from, so waiting makes cuts cheaper as well as
 //! fewer. journal/checkpoint-choice.md has what this was measured against.
 
-use std::time::Duration;
-
 use super::{Choice, Cut, CutPolicy, Link, Pipeline};
 
-/// The policy is asked only when a stage finishes, and the next stage may be a long one.
-const MARGIN_STAGES: u32 = 2;
-/// The shares of other pipelines' cuts that are taken to go first. If all counted, a backlog would
-/// make cuts earlier and so dearer, and that would feed the backlog.
-const BACKLOG_SHARE: f64 = 0.25;
-const PLANNED_SHARE: f64 = 0.1;
-/// A huge cut, or a link that is far behind, is no reason to save before this much of the budget is
-/// all that is left: a cheaper cut is likely to come.
-const LINK_LEAD_SHARE_MAX: f64 = 0.25;
-/// By how much the rest of a job may overrun the guess.
-const OVERRUN: f64 = 1.2;
+/// A cut is due above this share of the budget, however the link is doing. If a backlog made cuts
+/// earlier it would make them dearer too, and that would feed the backlog.
+const DUE_SHARE: f64 = 0.8;
 
 pub(super) struct CheapestCut;
 
 impl CutPolicy for CheapestCut {
-    fn choose(&self, pipeline: &Pipeline, link: &Link) -> Option<Choice> {
+    fn choose(&self, pipeline: &Pipeline, _: &Link) -> Option<Choice> {
         let Pipeline { budget, exposure, remaining, stage_charge, is_held, .. } = *pipeline;
         let slack = budget.saturating_sub(exposure);
         if !is_held && remaining.saturating_mul(3).saturating_add(stage_charge) < slack {
@@ -31,24 +21,17 @@ impl CutPolicy for CheapestCut {
         let price = |cut: &Cut| cut.bytes.0 as f64 / cut.relief.as_secs_f64();
         let useful = pipeline.cuts.iter().enumerate().filter(|(_, cut)| !cut.relief.is_zero());
         // Of equals, the newest.
-        let (index, cut) =
-            useful.rev().min_by(|one, other| price(one.1).total_cmp(&price(other.1)))?;
-        let may_end_in_time = remaining.as_secs_f64() * OVERRUN <= slack.as_secs_f64();
-        let is_due = is_held || !may_end_in_time && slack <= lead(pipeline, link, cut);
-        Some(Choice { cut: index, is_due })
+        let (cut, _) = useful.rev().min_by(|one, other| price(one.1).total_cmp(&price(other.1)))?;
+        let is_near =
+            remaining > slack && exposure.as_secs_f64() > budget.as_secs_f64() * DUE_SHARE;
+        Some(Choice { cut, is_due: is_held || is_near })
     }
-}
-
-/// How long before the gate would close a cut must join the queue for the link.
-fn lead(pipeline: &Pipeline, link: &Link, cut: &Cut) -> Duration {
-    let ahead = link.backlog.scaled(BACKLOG_SHARE) + link.planned.scaled(PLANNED_SHARE);
-    let on_link = link.rate.time_for(ahead + cut.bytes);
-    let on_link = on_link.min(pipeline.budget.mul_f64(LINK_LEAD_SHARE_MAX));
-    on_link.saturating_add(pipeline.stage_charge.saturating_mul(MARGIN_STAGES))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::{ByteCount, ByteRate};
 
@@ -69,7 +52,7 @@ mod tests {
     }
 
     #[test]
-    fn the_cheapest_cut_is_kept_in_memory_until_its_upload_must_start() {
+    fn the_cheapest_cut_is_kept_in_memory_until_four_fifths_of_the_budget_are_used() {
         let mut sizes = [9; 17];
         sizes[9] = 1;
         assert_eq!(choose(&sizes[..16], 30), Some(Choice { cut: 9, is_due: false }));
