@@ -173,3 +173,19 @@ fn a_write_that_wrongly_fails_for_good_is_one_violation_and_not_two() {
     ];
     assert_eq!(broken(calls), [Promise::RetryableErrors]);
 }
+
+#[test]
+fn no_change_has_its_outcome_left_open_by_a_final_error_without_a_violation() {
+    let changes = [
+        (put(B), ErrorKind::NotFound),
+        (Call::Remove { path: PATH.into() }, ErrorKind::Exists),
+        (Call::RemovePrefix { prefix: "/b/names/g/".into() }, ErrorKind::NotFound),
+    ];
+    for (change, wrong) in changes {
+        let mut calls = vec![(0, 1, put(A), file(A)), (2, 3, change, error(wrong))];
+        assert_eq!(broken(calls.clone()), [Promise::RetryableErrors]);
+        // The open outcome excuses only what that change could have done.
+        calls.push((4, 5, stat(PATH), file(Blob { seed: 3, size: 20 })));
+        assert_eq!(broken(calls), [Promise::RetryableErrors, Promise::Linearizable]);
+    }
+}
