@@ -49,7 +49,7 @@ impl Network {
         };
         let namespace = std::thread::spawn(create).join().map_err(|_| anyhow!("it panicked"))??;
         let (address, router) =
-            (Ipv4Addr::new(10, 77, number, 2), Ipv4Addr::new(10, 77, number, 1));
+            (Ipv4Addr::new(10, 42, number, 2), Ipv4Addr::new(10, 42, number, 1));
         let port = Port { address, namespace: Arc::new(namespace) };
         let inside = |arguments: &str| run(port.confine(&mut ip(arguments)));
         let own = std::process::id();
@@ -68,7 +68,7 @@ impl Network {
         let set = |hosts: &[&Host]| {
             // Nobody has the first address, which keeps the set from being empty.
             let addresses = hosts.iter().map(|host| format!(", {}", host.port.address));
-            format!("{{ 10.77.0.0{} }}", addresses.collect::<String>())
+            format!("{{ 10.42.0.0{} }}", addresses.collect::<String>())
         };
         let table = format!("ip cut{}", self.cuts.replace(self.cuts.get() + 1));
         let (from, to, spared) = (set(from), set(to), 100 - percent);
