@@ -53,7 +53,11 @@ A cluster on real machines:
   regrow coordinator --config c.toml       on 3 or 5 machines, in different racks
   regrow init --coordinators A,B,C ...     once
   regrow durable --config d.toml           unless you have an S3 endpoint
-  regrow worker --config w.toml            on every machine that runs tasks";
+  regrow worker --config w.toml            on every machine that runs tasks
+
+Give each node a --name, a --dir, the --token-file, and a --listen that others can reach. If that
+is 0.0.0.0, a coordinator or worker needs --advertise too. Clients find the cluster through the file
+that `regrow init --client-config` writes: name it in REGROW_CONFIG.";
 
 /// A cluster file store for pipeline data. It keeps one copy of each file, in memory, and regrows
 /// a lost file by rerunning the program that made it.

@@ -46,7 +46,8 @@ struct MemberFlags {
     /// The group of machines that this one may fail with
     #[arg(long)]
     rack: Option<String>,
-    /// The address at which others reach this node [default: the one it listens on]
+    /// The address at which others reach this node. A coordinator's must never change [default: the
+    /// one it listens on]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
     /// Record what this node does in a file, to check it afterwards
