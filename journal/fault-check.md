@@ -60,3 +60,39 @@ Seed 4's two violations were one event: a damaged upload got an error that was n
 ([bugs-found.md](bugs-found.md)). The second was the checker's own mistake. It took a write with such an error to have
 happened, and then found no order for what followed. Its outcome now counts as unknown, and the error is still a
 violation. The 30 minutes have not been run again since the fix.
+
+## On separate machines
+
+A killed process keeps its page cache, so nothing above shows that a sync is where it must be. These runs used 11 VMs:
+three coordinators, the durable service, six workers in three racks, and one for the clients. They were set up by hand
+from `regrow help`, by someone who had written neither the store nor the checker. The settings were the fault run's,
+but with two slots a worker. Five clients recorded throughout, and a sixth was killed every 17 s.
+
+A power cut kills a VM's programs and drops what they had not synced. Each run has 86 faults in about eight minutes,
+in an order drawn from its seed. Most cuts fall during one of the other faults.
+
+- **46 power cuts:** 10 of one coordinator, which twice came back with an empty disk; 8 of all three; 8 of the durable
+  service; 4 times those two within a second; 6 of a worker or a rack; and 6 of all ten servers at once.
+- 10 two-way and 10 one-way **partitions**, 6 spells of 5 to 25% **packet loss**, 10 **pauses**, and 4 **slow disks**.
+
+Then every file is read, all ten servers lose power, the workers come back empty, and every file is read again.
+
+| commit | seed | operations | jobs | rebuilds | worst exposure | peak memory | files read at the end | violations |
+|---|---|---|---|---|---|---|---|---|
+| 84ebd4d | 1 | 962,294 | 4,819 | 40,126 | 0.9999 | 0.89 | 4,850 in 39 s, and again in 54 s | 0 |
+
+No node panicked or ended by itself.
+
+**Did the cuts bite?** Each start left an unsynced file beside the node's folder. In the first run, 130 of 138 were empty
+after the next cut. The other 8 were on the slowed disks: slowing one seems to flush it. Then `fsync` was made to do
+nothing, with `LD_PRELOAD`, for 8 s of load and one cut. On the coordinators that gave 3,205 violations of four promises.
+On the durable service, saved files could not be read and jobs never ended, which **Recovers** reported after its 300 s.
+No wrong byte was served. The store goes on asking for an object that is gone, and says which.
+
+**What this does not show.** On these disks any sync also saves every create and rename, so a missing sync of a folder
+would pass. A sync takes under a millisecond, so an answer sent just before its sync would rarely be caught. No block is
+ever half written.
+
+`regrow doctor` passed on every VM (Linux 6.18, AMD EPYC, 2 cores for a server). One TCP stream between two of them
+carried 191, 274 and 303 MB/s for three pairs. That is through tunnels that use the VMs' own cores, so it varies, and
+they are no place to measure speed.
