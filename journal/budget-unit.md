@@ -1,7 +1,7 @@
 # The unit of the budget
 
 ## The problem
-The brief bounds a rebuild by "a configured budget, such as 10 minutes of original job time", and does not
+The requirements bound a rebuild by "a configured budget, such as 10 minutes of original job time", and do not
 say what job time is when a stage has a hundred tasks. The choice decides whether the promise can be kept at
 all, since only 1 byte in 17.5 can be made durable.
 

@@ -11,7 +11,7 @@ lost stays lost. `crates/bench/src/audit/reruns.rs` defines the minimum.
 
 Real runs were made at a load average of 70 to 120 on 32 cores, where p99 varied too much between runs to
 rank anything. So options were compared in the simulator, by a throwaway script and patches to the core: 32
-single-slot workers, 32 jobs of 50 stages of 8 tasks, a shuffle every fifth stage, the brief's ratios, eight
+single-slot workers, 32 jobs of 50 stages of 8 tasks, a shuffle every fifth stage, Marlow's ratios, eight
 rack losses, four seeds summed. Differences of 0.1 in p99, or 1% in time, are noise.
 
 | | readers' p50 / p99, in budgets | with no readers: reruns | time |

@@ -15,12 +15,10 @@ use regrow_core::{ByteCount, ByteRate, FileInfo, FilePath, JobId};
 
 use crate::{
     cluster::Testbed,
-    machine::{self, Scratch},
+    machine,
     no_store::{self, Medium},
     outcome::Outcome,
-    workload::{
-        Format, Input, Inputs, Job, Operator, Plan, Stage, StageIndex, StoredFile, Workload,
-    },
+    workload::{Format, Input, Job, Operator, Plan, Stage, StageIndex, StoredFile, Workload},
 };
 
 const STAGES: usize = 40;
@@ -42,9 +40,7 @@ pub(crate) async fn run() -> Result<()> {
     let cores = machine::cores().min(TASKS);
     let task_size = ByteCount::mib(2 * cores as u64);
     let workload = pipeline(task_size, rand::random());
-    let scratch = Scratch::new_in(&std::env::temp_dir())?;
-    let inputs = Inputs::generate(&workload, scratch.path()).await?;
-    let plan = Plan { workload, inputs, slots: TASKS, deadline: DEADLINE };
+    let (plan, _inputs) = Plan::prepare(workload, TASKS, DEADLINE).await?;
 
     println!("1. A pipeline of {STAGES} stages, each of {TASKS} tasks that write {task_size}.");
     println!("   Every fifth stage is a shuffle. First, a plain run with no store.");

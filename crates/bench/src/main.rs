@@ -40,7 +40,7 @@ enum Command {
     Recovery(recovery::Arguments),
     /// More live data than memory, bursts, and a shuffle that does not fit and loses a rack
     Pressure(pressure::Arguments),
-    /// The brief's day in the simulator, under each policy for choosing checkpoints
+    /// A day of 400 workers in the simulator, under each policy for choosing checkpoints
     Marlow(marlow::Arguments),
     /// The coordinators as they fill with 50 million files: rate, latency, size and failover
     Metadata(metadata::Arguments),

@@ -12,11 +12,11 @@ use regrow_core::ByteCount;
 
 use crate::{
     cluster::{self, Fault, HalfTime},
-    machine::{self, Scratch},
+    machine,
     no_store::{self, Medium},
     ratios::Ratios,
     report::{self, Results},
-    workload::{Inputs, Plan, Shape},
+    workload::{self, Plan, Shape},
 };
 
 pub(crate) const RACKS_MAX: usize = 8;
@@ -82,14 +82,12 @@ impl Arguments {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = arguments.seed.unwrap_or_else(workload::fresh_seed);
     let slots = arguments.slots.map_or(machine::cores().max(2), usize::from);
     println!("pipelines, with --seed {seed}, on {slots} slots and {} cores", machine::cores());
     machine::warn_if_busy()?;
     let workload = arguments.shape(slots).draw(seed);
-    let scratch = Scratch::new_in(&std::env::temp_dir())?;
-    let inputs = Inputs::generate(&workload, scratch.path()).await?;
-    let plan = Plan { workload, inputs, slots, deadline: arguments.deadline };
+    let (plan, _inputs) = Plan::prepare(workload, slots, arguments.deadline).await?;
 
     report::announce(Run::NoStore.title());
     let reference = no_store::run(&plan, Medium::HugeTmpfs).await?;
@@ -120,13 +118,13 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     conclude(&results, seed)
 }
 
-/// One single-slot worker for each slot, at the brief's ratios.
+/// One single-slot worker for each slot, at Marlow's ratios.
 pub(crate) fn cluster_options(plan: &Plan, ratios: Ratios) -> Options {
     let mut memory = ratios.memory().scaled(1.0 / plan.slots as f64);
     // A run of a few jobs leaves slots idle, and so derives less memory than its tasks need.
     let least = plan.workload.largest_task().scaled(2.0).max(ByteCount::mib(64));
     if memory < least {
-        println!("NOT AT THE BRIEF'S RATIOS: {memory} a worker is too little, so each has {least}");
+        println!("NOT AT MARLOW'S RATIOS: {memory} a worker is too little, so each has {least}");
         memory = least;
     }
     Options {

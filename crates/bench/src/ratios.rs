@@ -1,7 +1,8 @@
-//! A cluster's settings at the brief's ratios, with time compressed to that of a no-store run.
+//! A cluster's settings at Marlow's ratios, with time compressed to that of a no-store run.
 //!
-//! Marlow writes 35 GB/s against 2 GB/s of durable storage, has a budget of 10 minutes against
-//! stages of about 30 s, and has 25.6 TB of memory, which is 1.2 budgets of those writes.
+//! Marlow is the platform that regrow is designed for. It writes 35 GB/s against 2 GB/s of durable
+//! storage, has a budget of 10 minutes against stages of about 30 s, and has 25.6 TB of memory,
+//! which is 1.2 budgets of those writes.
 
 use std::time::Duration;
 
@@ -77,7 +78,7 @@ mod tests {
     }
 
     #[test]
-    fn the_briefs_figures_give_back_the_briefs_cluster() {
+    fn marlows_figures_give_back_marlows_cluster() {
         let marlow =
             Ratios { write_rate: ByteRate(35_000_000_000), mean_charge: Duration::from_secs(30) };
         assert_eq!(marlow.durable_rate(), ByteRate(2_000_000_000));

@@ -1,4 +1,4 @@
-//! `marlow`: the brief's day in the simulator, under each checkpoint policy.
+//! `marlow`: Marlow's day (see [`crate::ratios`]) in the simulator, under each checkpoint policy.
 //!
 //! Slowdown is a job's time from submission to end, over the same job's on the same cluster with no
 //! budget and no failure. So it counts the gate, queueing and recovery, but not fetches.
@@ -194,7 +194,7 @@ fn print_case(case: &Case, outcomes: &[Outcome], figures: &[Figures]) {
         .for_each(|warning| println!("At its worst, status said: {warning}"));
 }
 
-/// In the brief's units.
+/// In the units of Marlow's figures.
 fn decimal(bytes: ByteCount) -> String {
     bytesize::ByteSize(bytes.0).display().si().to_string()
 }

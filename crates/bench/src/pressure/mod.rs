@@ -1,7 +1,7 @@
 //! `pressure`: jobs whose files do not fit in memory, and whether workers stay within theirs.
 //!
 //! Each scenario first runs with no store and no limit. That gives the right outputs, and the
-//! budget and the durable rate at the brief's ratios.
+//! budget and the durable rate at Marlow's ratios.
 
 mod gauge;
 mod scenarios;
@@ -17,13 +17,13 @@ use regrow_core::{ByteCount, ByteRate, Totals};
 
 use self::{scenarios::Scenario, workloads::Scale};
 use crate::{
-    machine::{self, Scratch},
+    machine,
     no_store::{self, Medium},
     outcome::Verdict,
     pipelines::RACKS_MAX,
     ratios::Ratios,
     report,
-    workload::{Inputs, Plan},
+    workload::{self, Plan},
 };
 
 #[derive(clap::Args)]
@@ -60,7 +60,7 @@ struct Findings {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = arguments.seed.unwrap_or_else(workload::fresh_seed);
     let workers = arguments.slots.map_or(machine::cores().max(2), usize::from);
     let scale = Scale { seed, workers, memory: arguments.memory };
     machine::warn_if_busy()?;
@@ -89,9 +89,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
 
 async fn measure(scenario: Scenario, scale: Scale, arguments: &Arguments) -> Result<Findings> {
     let workload = scenario.workload(scale);
-    let scratch = Scratch::new_in(&std::env::temp_dir())?;
-    let inputs = Inputs::generate(&workload, scratch.path()).await?;
-    let plan = Plan { workload, inputs, slots: scale.workers, deadline: arguments.deadline };
+    let (plan, _inputs) = Plan::prepare(workload, scale.workers, arguments.deadline).await?;
     let reference = no_store::run(&plan, Medium::HugeTmpfs).await?;
     let ratios = Ratios::of(&reference);
     let options = Options {

@@ -16,12 +16,12 @@ use regrow_core::ByteCount;
 
 use self::{findings::Findings, losses::Death};
 use crate::{
-    machine::{self, Scratch},
+    machine,
     no_store::{self, Medium},
     pipelines::cluster_options,
     ratios::Ratios,
     report,
-    workload::{Inputs, Plan, Shape, Workload},
+    workload::{self, Plan, Shape, Workload},
 };
 
 /// With `budget_slots` 1 the link sets the pace, so that run has only this share of the jobs.
@@ -86,7 +86,7 @@ impl Run {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = arguments.seed.unwrap_or_else(workload::fresh_seed);
     let slots = arguments.slots.map_or(machine::cores().max(2), usize::from);
     println!("recovery, with --seed {seed}, on {slots} slots and {} cores", machine::cores());
     machine::warn_if_busy()?;
@@ -95,9 +95,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         task_size: arguments.task_size.unwrap_or(Shape::for_slots(slots).task_size),
     };
     let workload = Workload { names_scratch: true, ..shape.draw(seed) };
-    let scratch = Scratch::new_in(&std::env::temp_dir())?;
-    let inputs = Inputs::generate(&workload, scratch.path()).await?;
-    let plan = Plan { workload, inputs, slots, deadline: arguments.deadline };
+    let (plan, _inputs) = Plan::prepare(workload, slots, arguments.deadline).await?;
 
     report::announce("no store");
     let reference = no_store::run(&plan, Medium::HugeTmpfs).await?;

@@ -18,13 +18,13 @@ use regrow_core::ByteCount;
 use self::{copies::Protection, report::Standings};
 use crate::{
     cluster::{self, Fault, HalfTime},
-    machine::{self, Scratch},
+    machine,
     no_store::{self, Medium},
     outcome::Outcome,
     pipelines::cluster_options,
     ratios::Ratios,
     usage::Usage,
-    workload::{Input, Inputs, Plan, Shape, Workload},
+    workload::{self, Input, Plan, Shape, Workload},
 };
 
 /// Write-through runs one job in this many. All of them would take it a quarter of an hour.
@@ -70,7 +70,7 @@ struct Run {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let seed = arguments.seed.unwrap_or_else(|| rand::random::<u32>().into());
+    let seed = arguments.seed.unwrap_or_else(workload::fresh_seed);
     let slots = arguments.slots.map_or(machine::cores().max(4), usize::from);
     println!("rivals, with --seed {seed}, on {slots} slots and {} cores", machine::cores());
     machine::warn_if_busy()?;
@@ -78,9 +78,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let jobs = arguments.jobs.map_or(full.jobs, usize::from);
     let workload =
         Shape { jobs, task_size: arguments.task_size.unwrap_or(full.task_size) }.draw(seed);
-    let scratch = Scratch::new_in(&std::env::temp_dir())?;
-    let inputs = Inputs::generate(&workload, scratch.path()).await?;
-    let plan = Plan { workload, inputs, slots, deadline: arguments.deadline };
+    let (plan, _inputs) = Plan::prepare(workload, slots, arguments.deadline).await?;
 
     crate::report::announce("no store");
     let reference = no_store::run(&plan, Medium::HugeTmpfs).await?;

@@ -10,8 +10,11 @@ mod tests;
 
 use std::time::Duration;
 
+use anyhow::Result;
 use regrow_core::ByteCount;
 use serde::{Deserialize, Serialize};
+
+use crate::machine::Scratch;
 
 pub(crate) use draw::Shape;
 pub(crate) use inputs::{Inputs, operator_program};
@@ -28,6 +31,24 @@ pub(crate) struct Plan {
     pub(crate) slots: usize,
     /// The longest that a run may take.
     pub(crate) deadline: Duration,
+}
+
+impl Plan {
+    /// Writes the workload's stored files, which last as long as the folder that is returned.
+    pub(crate) async fn prepare(
+        workload: Workload,
+        slots: usize,
+        deadline: Duration,
+    ) -> Result<(Self, Scratch)> {
+        let scratch = Scratch::new_in(&std::env::temp_dir())?;
+        let inputs = Inputs::generate(&workload, scratch.path()).await?;
+        Ok((Self { workload, inputs, slots, deadline }, scratch))
+    }
+}
+
+/// A seed that is short enough to type again.
+pub(crate) fn fresh_seed() -> u64 {
+    rand::random::<u32>().into()
 }
 
 /// Jobs in the order in which they are submitted, and the files that they start from.

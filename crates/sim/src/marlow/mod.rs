@@ -1,4 +1,4 @@
-//! Runs the brief's day, and others like it, under one checkpoint policy.
+//! Runs Marlow's day, and others like it, under one checkpoint policy.
 
 mod scenario;
 mod workload;

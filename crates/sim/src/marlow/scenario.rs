@@ -42,7 +42,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// The brief's day: 2,000 jobs write 3 PB, with two rushes, and a rack is lost in the first.
+    /// Marlow's day: 2,000 jobs write 3 PB, with two rushes, and a rack is lost in the first.
     pub fn day(seed: u64) -> Self {
         let seconds = Duration::from_secs;
         let (workers, slots, link) = (400, 16, ByteRate(2 * GB));

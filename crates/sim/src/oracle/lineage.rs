@@ -1,5 +1,5 @@
-//! The oracle's own model of lineage and exposure, written from DESIGN.md's definitions and from what
-//! really ran. It shares no arithmetic with the core.
+//! The oracle's own model of lineage and exposure, written from the documents' definitions and from
+//! what really ran. It shares no arithmetic with the core.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
