@@ -1,6 +1,7 @@
 //! Runs the binary as a user would, in a scratch folder that is also that user's home.
 
 use std::{
+    ffi::OsStr,
     fs,
     ops::Deref,
     os::unix::{fs::chown, process::CommandExt},
@@ -70,8 +71,15 @@ impl User {
 
     /// `regrow` with the words of `line`.
     pub(crate) fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(&self.binary);
-        command.args(line.split_whitespace()).current_dir(self.home.path());
+        let mut command = self.program(&self.binary);
+        command.args(line.split_whitespace());
+        command
+    }
+
+    /// Any program, run by this user at home.
+    pub(crate) fn program(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(self.home.path());
         command.env_clear().env("HOME", self.home.path()).env("PATH", "/usr/bin:/bin");
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         if let Some(id) = self.id {

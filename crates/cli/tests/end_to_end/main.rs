@@ -19,6 +19,7 @@ mod limits;
 mod lineage_only;
 mod pipeline;
 mod quarantine;
+mod readme;
 mod recipes;
 mod reruns;
 mod storage;

@@ -1,0 +1,59 @@
+//! The README's first pipeline and first job, run from the README's own text.
+
+use std::{fs, os::unix::fs::symlink};
+
+use regrow::local::Watchdog;
+
+use crate::harness::{Site, User, wait};
+
+const README: &str = include_str!("../../../../README.md");
+const LICENSE: &str = include_str!("../../../../LICENSE");
+const SPLIT: &str = include_str!("../../../../examples/word-count/split.sh");
+
+/// The blocks in `language` under "A first pipeline", joined.
+fn code(language: &str) -> String {
+    let section = README.split("\n## ").find(|it| it.starts_with("A first pipeline")).unwrap();
+    let blocks = section.split("```").skip(1).step_by(2);
+    blocks.filter_map(|block| block.strip_prefix(language)).collect()
+}
+
+fn shell(user: &User, script: &str) -> String {
+    wait(user.program("sh").args(["-exc", script]).spawn().unwrap()).succeeds().text()
+}
+
+#[test]
+fn the_first_pipeline_runs_as_it_is_written_and_its_result_regrows() {
+    let user = User::new();
+    let _watchdog =
+        Watchdog::start(&user.binary, &user.path(".local/state/regrow/cluster")).unwrap();
+    user.write("LICENSE", LICENSE);
+    fs::create_dir_all(user.path("target/release")).unwrap();
+    symlink(&user.binary, user.path("target/release/regrow")).unwrap();
+
+    // The build has been done, and one look at the cluster is added before it stops for good.
+    let script = code("sh").replace("./dev build\n", "");
+    let (before, after) = script.rsplit_once("regrow down").unwrap();
+    let script = format!("{before}regrow status --json > status.json\nregrow down{after}");
+    let printed = shell(&user, &script);
+
+    let top = shell(&user, r#"tr -cs A-Za-z "\n" < LICENSE | sort | uniq -c | sort -rn | head -3"#);
+    assert_eq!(top.lines().count(), 3);
+    assert_eq!(printed.matches(&top).count(), 2, "{printed}");
+    let status: serde_json::Value =
+        serde_json::from_slice(&fs::read(user.path("status.json")).unwrap()).unwrap();
+    assert_eq!(status["totals"]["tasks_rebuilt"], 2, "{status}");
+}
+
+#[test]
+fn the_first_job_runs_as_it_is_written() {
+    let site = Site::up("");
+    site.write("split.sh", SPLIT);
+    site.put("/books/one", "a b c a");
+    site.put("/books/two", "b a");
+    site.submit_and_wait(&code("toml")).succeeds();
+
+    let counts: String = site.list("/counts/").iter().map(|path| site.text(path)).collect();
+    let mut counts: Vec<_> = counts.lines().map(str::trim).collect();
+    counts.sort_unstable();
+    assert_eq!(counts, ["1 c", "2 b", "3 a"]);
+}
