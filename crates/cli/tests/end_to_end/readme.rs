@@ -1,6 +1,10 @@
 //! The README's first pipeline and first job, run from the README's own text.
 
-use std::{fs, os::unix::fs::symlink};
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    time::{Duration, Instant},
+};
 
 use regrow::local::Watchdog;
 
@@ -9,6 +13,8 @@ use crate::harness::{Site, User, wait};
 const README: &str = include_str!("../../../../README.md");
 const LICENSE: &str = include_str!("../../../../LICENSE");
 const SPLIT: &str = include_str!("../../../../examples/word-count/split.sh");
+/// After this long a file may be checkpointed, as the README says, and then need not regrow.
+const LONG_LIVED_AFTER: Duration = Duration::from_secs(60);
 
 /// The blocks in `language` under "A first pipeline", joined.
 fn code(language: &str) -> String {
@@ -34,6 +40,7 @@ fn the_first_pipeline_runs_as_it_is_written_and_its_result_regrows() {
     let script = code("sh").replace("./dev build\n", "");
     let (before, after) = script.rsplit_once("regrow down").unwrap();
     let script = format!("{before}regrow status --json > status.json\nregrow down{after}");
+    let started = Instant::now();
     let printed = shell(&user, &script);
 
     let top = shell(&user, r#"tr -cs A-Za-z "\n" < LICENSE | sort | uniq -c | sort -rn | head -3"#);
@@ -41,7 +48,8 @@ fn the_first_pipeline_runs_as_it_is_written_and_its_result_regrows() {
     assert_eq!(printed.matches(&top).count(), 2, "{printed}");
     let status: serde_json::Value =
         serde_json::from_slice(&fs::read(user.path("status.json")).unwrap()).unwrap();
-    assert_eq!(status["totals"]["tasks_rebuilt"], 2, "{status}");
+    let may_be_durable = started.elapsed() >= LONG_LIVED_AFTER;
+    assert!(status["totals"]["tasks_rebuilt"] == 2 || may_be_durable, "{status}");
 }
 
 #[test]
