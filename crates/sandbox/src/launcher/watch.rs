@@ -22,8 +22,8 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(20);
-/// Most programs have started by now, and the tracer lets go of its core at a tick.
-const FIRST_TICK: Duration = Duration::from_millis(3);
+/// For while the tracer shares the task's core, which it lets go of only at a tick.
+const SHORT_TICK: Duration = Duration::from_millis(3);
 /// Counting pages holds up a pinned task, so it is given this many times as long to itself.
 const REST_PER_COUNT: u32 = 8;
 const STDERR_KEPT_BYTES: u64 = 8 << 10;
@@ -63,6 +63,8 @@ pub(crate) struct Watch<'socket> {
     /// Moved forward by each pause.
     started: Duration,
     next_tick: Duration,
+    /// Limits are not checked at every short tick.
+    next_check: Duration,
     /// When the task's pages may be counted again.
     next_count: Duration,
     may_have_request: bool,
@@ -73,14 +75,15 @@ impl<'socket> Watch<'socket> {
         let stderr = File::from(rustix::fs::memfd_create("stderr", MemfdFlags::CLOEXEC)?);
         rustix::fs::fcntl_setfl(&stderr, OFlags::APPEND)?;
         let started = now();
-        let next_tick = started + FIRST_TICK;
-        set_timer(FIRST_TICK);
+        let next_tick = started + SHORT_TICK;
+        set_timer(SHORT_TICK);
         Ok(Self {
             socket,
             limits,
             stderr,
             started,
             next_tick,
+            next_check: started,
             next_count: started,
             may_have_request: true,
         })
@@ -106,6 +109,11 @@ impl<'socket> Watch<'socket> {
         }
     }
 
+    pub(crate) fn tick_soon(&mut self) {
+        self.next_tick = now() + SHORT_TICK;
+        set_timer(SHORT_TICK);
+    }
+
     /// A tick or a request, if there is one now.
     pub(crate) fn due(&mut self) -> Result<Option<Event>, Halt> {
         let now = now();
@@ -113,7 +121,10 @@ impl<'socket> Watch<'socket> {
             self.next_tick = now + TICK;
             set_timer(TICK);
             self.may_have_request = true;
-            self.check_limits()?;
+            if now >= self.next_check {
+                self.next_check = now + TICK;
+                self.check_limits()?;
+            }
             return Ok(Some(Event::Tick));
         }
         while self.may_have_request && wire::is_readable(self.socket, Duration::ZERO)? {

@@ -1,7 +1,8 @@
 //! Keeps the tracer and the running thread on one core while traps are frequent.
 //!
 //! Only one of them runs at a time, and waking the other on an idle core costs several times the
-//! trap itself. But a thread that is computing must be free to move, so every tick lets go.
+//! trap itself. But a thread that is computing must be free to move, so a tick that finds few
+//! traps lets go.
 
 use std::{collections::BTreeSet, io};
 
@@ -14,6 +15,8 @@ use super::tracee::Tracee;
 
 /// This many traps since the last tick make it worth sharing a core again.
 const FREQUENT_TRAPS: u32 = 16;
+/// With fewer than this, the thread is taken to be computing.
+const CALM_TRAPS: u32 = 2;
 
 pub(super) struct SharedCore {
     all_cores: CpuSet,
@@ -45,13 +48,17 @@ impl SharedCore {
         }
     }
 
-    pub(super) fn release(&mut self) {
-        self.traps = 0;
+    /// Says whether the core is still shared, and so whether to look again soon.
+    pub(super) fn release_if_calm(&mut self) -> bool {
+        if std::mem::take(&mut self.traps) >= CALM_TRAPS && self.core.is_some() {
+            return true;
+        }
         if self.core.take().is_some() {
             self.placed.clear();
             place(None, &self.all_cores);
             place(self.running, &self.all_cores);
         }
+        false
     }
 
     fn bind(&mut self) {

@@ -287,7 +287,9 @@ impl Tracer<'_, '_> {
                 self.watch.wait_for_resume()?;
             }
             Event::Tick => {
-                self.core.release();
+                if self.core.release_if_calm() {
+                    self.watch.tick_soon();
+                }
                 if self.silence.tick() && self.schedule.threads.len() > 1 {
                     running.inspect(|thread| thread.interrupt());
                 }
