@@ -5,7 +5,8 @@ it drops decides what the next failure costs, and whether data that does not fit
 
 **The order** is `Cost` in `core/leader/eviction.rs`: deleted files, spare copies, durable files, the durable
 *roots* that a rebuild would start from, durable files that a task will read, recomputable files that nobody
-waits for, a job's next cut, and last what must be checkpointed first.
+waits for, a job's small stages and then its next cut ([checkpoint-choice.md](checkpoint-choice.md)),
+and last what must be checkpointed first.
 
 ## Deleted ancestors, and roots
 

@@ -72,7 +72,7 @@ fn an_auditor_finds_the_budget_kept_and_nothing_lost_when_racks_and_all_workers_
 
 #[test]
 fn jobs_that_do_not_fit_in_memory_end_with_the_right_outputs() {
-    let stdout = stdout_of("pressure --slots 3 --memory 16MiB --durable-rate 30MB/s").unwrap();
+    let stdout = stdout_of("pressure --slots 3 --memory 16MiB").unwrap();
     let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
     assert!(line["failed_jobs"] == 0 && line["lost_files"] == 0, "{stdout}");
     let peak = line["peak_memory_over_limit"].as_f64().unwrap();

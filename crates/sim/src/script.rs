@@ -120,7 +120,7 @@ impl World {
         for _ in 0..4 {
             self.pass_until(PATIENCE, |world| !world.is_uploading());
             self.pass(Duration::from_secs(2));
-            self.skip_leader_clock(Duration::from_secs(30 * 24 * 3600));
+            self.skip_leader_clock(Duration::from_secs(25 * 3600));
         }
         self.pass(Duration::from_secs(2));
         for id in self.worker_ids() {
@@ -131,6 +131,16 @@ impl World {
         // The cluster's own record and its counters, and one for each worker and quarantine.
         let quarantines = usize::from(self.history().has_quarantine);
         let lasting = 2 + self.workers.len() + quarantines;
-        assert_eq!(self.catalog_records(), lasting, "records were not collected");
+        let recipes = self.ask(&Request::ListRecipes { after: None, limit: 1000 });
+        let Ok(Response::Recipes(recipes)) = recipes else { panic!("no recipes: {recipes:?}") };
+        // An idle recipe has its own record, one that says so, and the expiry of that.
+        let records = lasting + 3 * recipes.items.len();
+        assert_eq!(self.catalog_records(), records, "records were not collected");
+        // Only idle recipes may last for weeks.
+        for _ in 0..4 {
+            self.skip_leader_clock(Duration::from_secs(30 * 24 * 3600));
+            self.pass(Duration::from_secs(2));
+        }
+        assert_eq!(self.catalog_records(), lasting, "recipes were not collected");
     }
 }

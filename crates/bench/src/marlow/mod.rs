@@ -120,8 +120,8 @@ pub(crate) fn run(arguments: &Arguments) -> Result<()> {
             let path = plot::draw(&arguments.plots, &case.scenario, &named)?;
             println!("Exposure, backlog and memory over the day are drawn in {}.", path.display());
         }
-        // A job that never ends counts too. The rival policies are here to show how they fail.
-        let times = unprotected.job_times.iter().chain(&protected[0].job_times);
+        // A job that never ends counts too. However bad a policy is, it may cost only time.
+        let times = own.iter().flat_map(|outcome| &outcome.job_times);
         failed_jobs += times.filter(|time| time.is_none()).count();
         let exposure = figures.iter().map(|it| it.worst_exposure_over_budget).fold(0.0, f64::max);
         ensure!(exposure <= 1.0, "exposure reached {exposure} budgets in {}", case.key);

@@ -161,7 +161,8 @@ impl Drills<'_> {
     /// file is safe from eviction for as long as one doomed upload of it lasts.
     async fn flood_memory(&self, workers: u32) -> Result<()> {
         let deadline = Instant::now() + GLANCE;
-        for count in (0..).take_while(|_| Instant::now() < deadline) {
+        // However slow the machine is, twice what they hold.
+        for count in (0..).take_while(|&count| count < 16 || Instant::now() < deadline) {
             let ballast =
                 job(&format!("flood/{count}"), Stage::plain(count, workers, MEMORY.0 / 8));
             self.run_job(&ballast, &self.operator, GLANCE / 10).await?;
