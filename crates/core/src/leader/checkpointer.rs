@@ -16,7 +16,7 @@ use super::{
     link::{RETRY_PAUSE, Reason},
 };
 use crate::{
-    ByteCount, ByteRate, JobId, Moment, StageId, TaskId,
+    ByteCount, ByteRate, JobId, Moment, Purpose, StageId, TaskId,
     graph::{Ancestry, File},
     policy::{self, Cut, CutPolicy, Pipeline},
 };
@@ -61,6 +61,8 @@ pub(super) struct Cutting {
     favoured: Vec<StageId>,
     /// The link rate that this job would take up, going by its last cut that was due.
     pub(super) demand: ByteRate,
+    /// When a part of one of its cuts was last saved. A slow link fails no job while this moves on.
+    pub(super) last_progress: Moment,
     stages_finished: u32,
     charges_finished: Duration,
     bytes_finished: ByteCount,
@@ -229,7 +231,9 @@ impl Core {
         let remaining = worst.remaining(stage_charge);
         let held = job.held.iter().find(|&&task| self.is_held_for_cut(task));
         let mut ancestry = held.map_or(worst, |task| Ancestry::of(&self.graph, task.stage));
-        ancestry.expect_files(&self.graph, |file| self.runs.by_task.contains_key(&file.maker()));
+        let is_rebuilt =
+            |task| self.runs.by_task.get(&task).is_some_and(|run| run.purpose == Purpose::Rebuild);
+        ancestry.expect_files(&self.graph, |file| is_rebuilt(file.maker()));
         let (cuts, mut stages): (Vec<_>, Vec<_>) = ancestry.cuts().into_iter().unzip();
         if cuts.is_empty() {
             return None;
@@ -313,6 +317,9 @@ impl Core {
         let Some(cutting) = self.jobs.open.get_mut(&job).map(|job| &mut job.cutting) else {
             return;
         };
+        if is_saved {
+            cutting.last_progress = self.now;
+        }
         let CutState::Saving { objects, has_failed } = &mut cutting.state else { return };
         *objects -= 1;
         *has_failed |= !is_saved;

@@ -135,10 +135,11 @@ impl Core {
         let held = self.jobs.open.get(&job).map(|job| job.held.clone()).unwrap_or_default();
         for task in held {
             let Some(held) = self.held(task) else { continue };
+            let stuck_since = held.since.max(self.jobs.open[&job].cutting.last_progress);
             if self.may_pass(task, held) {
                 let held = self.take_held(task);
                 self.commit(task, &held, &[]);
-            } else if self.now - held.since > self.patience() {
+            } else if self.now - stuck_since > self.patience() {
                 let why = self.why_waiting(task).unwrap_or_default();
                 return self.fail_job(task, ErrorKind::TryAgain, &why, String::new());
             } else if !try_all {
