@@ -1,14 +1,14 @@
 # Choosing checkpoints
 
 The gate keeps the budget whatever is chosen, so the choice decides only how often the gate closes and how many bytes
-cross the link. The shipped policy takes **the cut that buys the most exposure per byte, as late as the link allows**.
-It meets two of our three bars. It misses the bar on slowdown, and a simpler rule did better on both full days that it ran.
+cross the link. The shipped policy takes **the cut that buys the most exposure per byte, at four fifths of the budget**.
+What decided the day was not the policy, but whether cheap cuts were still in memory when they were wanted.
 
 | bar | wanted | measured |
 |---|---|---|
 | `worst_exposure_over_budget` | at most 1 | 1.000 |
-| `bytes_over_optimum`, plain chains | at most 1.6 | 1.57 |
-| `slowdown_p99`, with the rack lost | at most 1.25 | **2.84** (1.51 with no failure) |
+| `bytes_over_optimum`, plain chains | at most 1.6 | 1.46 |
+| `slowdown_p99`, with the rack lost | at most 1.25 | 1.23, with no margin: seeds 2 and 3 give **1.26** and 1.20 |
 
 ## The model
 `./dev bench marlow` runs the product's own core in the simulator. All figures are from seed 1 unless they say otherwise.
@@ -26,31 +26,74 @@ It meets two of our three bars. It misses the bar on slowdown, and a simpler rul
 ![Exposure, backlog, memory and held tasks over the day](../docs/marlow.svg)
 
 ## Results
-| case | policy | slowdown p50, p99 | bytes / optimum | tasks held |
+| case | policy | slowdown p50, p99, worst | bytes / optimum | tasks held |
 |---|---|---|---|---|
-| the day, rack lost | shipped | 1.00, 2.84 | 4.96 | 0.64% |
-| | cheapest cut at 80% | 1.00, 2.58 | 5.06 | 0.63% |
-| | Edge | 1.00, 4.97 | 9.39 | 1.6% |
-| | oldest first | 6.31, and 227 jobs failed | 10.1 | 6.0% |
-| the day, no failure | shipped | 1.00, 1.51 | 4.91 | 0.72% |
-| the day as plain chains | shipped | 1.00, 1.98 | 1.57 | 0.81% |
-| | cheapest cut at 80% | 1.00, **1.16** | **1.51** | 0.60% |
-| 2 hours, 60 s stages | shipped | 2.74, 3.86 | 2.86 | 8.0% |
-| | cheapest cut at 80% | 3.09, 4.88 | 3.13 | 7.9% |
-| 2 hours, equal sizes | shipped | 3.12, 5.64 | 1.15 | 3.0% |
-| | cheapest cut at 80% | 3.14, 5.70 | 1.15 | 3.0% |
-| 2 hours, 120 s stages (impossible) | shipped | 3.10, 4.88 | 2.14 | 21% |
-| the scale of `pipelines` | shipped | 1.00, 1.07 | 11 | 0.22% |
-| | cheapest cut at 80% | 1.00, 1.08 | 10 | 0.33% |
-| | Edge | 1.02, 1.29 | 20 | 2.4% |
-| | oldest first | 1.32, 1.97 | 26 | 6.5% |
+| the day, rack lost | shipped | 1.00, 1.23, 1.39 | 4.94 | 0.04% |
+| | adaptive lead | 1.00, 1.25, 1.44 | 4.82 | 0.02% |
+| | Edge | 1.00, 4.83, 5.77 | 9.39 | 1.6% |
+| | oldest first | 2.88, 8.19, 9.99 | 9.39 | 11% |
+| the day, no failure | shipped | 1.00, 1.00, 1.01 | 4.96 | 0.02% |
+| the day as plain chains | shipped | 1.00, 1.00, 1.01 | 1.46 | 0.04% |
+| | adaptive lead | 1.00, 1.00, 1.02 | 1.35 | 0.08% |
+| 2 hours, 60 s stages | shipped | 1.72, 2.01, 2.06 | 1.90 | 8.2% |
+| | adaptive lead | 1.65, 1.94, 1.98 | 1.90 | 7.9% |
+| 2 hours, equal sizes | shipped | 3.13, 5.69, 6.18 | 1.15 | 3.0% |
+| | adaptive lead | 3.11, 5.61, 6.08 | 1.15 | 3.0% |
+| 2 hours, 120 s stages (impossible) | shipped | 3.36, 4.81, 5.73 | 2.03 | 20% |
+| the scale of `pipelines` | shipped | 1.00, 1.12, 1.12 | 10.7 | 0.41% |
+| | adaptive lead | 1.00, 1.13, 1.13 | 12.6 | 0.18% |
+| | Edge | 1.03, 1.37, 1.37 | 20 | 2.7% |
+| | oldest first | 1.11, 1.93, 1.93 | 21 | 10% |
 
-Exposure never passed the budget, and no job failed but under oldest first (probably by being held for two hours). Under the impossible load every job ended, the slowest at 5.4 times
-against a median of 3.1; up to 92 jobs queued; and `status` named a rate and a budget that would suffice. (It overstated
-both in these runs, which has been fixed since.) At the scale of `pipelines` the optimum is far out of reach, since it
-assumes stages at full width, and 32 slots make them narrow.
+Exposure never passed the budget, and every job ended. Under the impossible load one did fail at first: its task had been
+held for two hours on a link that worked. That deadline now runs from the last part of a cut that the job saved.
+At the scale of `pipelines` the optimum is far out of reach,
+since it assumes stages at full width, and 32 slots make them narrow.
 
-## What was tried
+**The adaptive lead** makes the same cut due by the link's backlog and the job's stage times. It was shipped first. On the
+brief's cluster neither wins on slowdown (1.25, 1.23 and 1.20 on three seeds), and it writes up to 8% less. At the scale of
+`pipelines` the fixed lead wrote 13 to 22% less in the same time, in all seven runs, four of them with half the link. That
+is where the link is nearly full on real processes, and the fixed lead has one constant against five, so it ships.
+
+## Why rushes tipped over
+The day's p99 was 2.84 with the rack lost and 1.51 without. We simulated 40 minutes around one rush, which takes 20 s, and
+logged each upload and eviction. The figure below is the slowdown of the 20th worst job, which is a day's p99.
+
+**It was the seed, and not the length of the day.** One rush alone gave 1.14, 1.34 and 1.70 on three seeds.
+
+**A rush needs nearly all of the link even with cheap cuts, and one shortage of memory took those away.** In one traced
+run (with the second and third fixes below), 579 files of chosen cuts were evicted within 150 s, 578 of them on a worker's word that it was short. In the next
+150 s the link carried 19 cuts of 14 GB on average, though each job's smallest stage averaged 2.6 GB, and every cut was for a
+job already held. It stayed full for 20 minutes. After the rack's loss, cuts averaged 30 GB against 4.
+
+**The cause was the guess at a task's outputs.** Until one task of a stage was saved, it was the size of the task's inputs,
+and workers set that much aside. So a huge stage was followed by a huge reservation, for outputs that were usually ordinary.
+The guess is now the task's share of its job's mean stage. Taking the larger of the two did not help, so it was the guesses
+that were too high that did harm.
+
+| seed 2, each row with those above it | no failure | rack lost |
+|---|---|---|
+| as it was | 1.34 | 2.84 |
+| guess outputs from the job's mean stage | | 1.78 |
+| wait for a cheap cut that is being regrown, and do not save a dear one | | 1.46 |
+| evict small stages late, whether or not they are chosen yet | 1.00 | 1.37 |
+| keep tasks of one job off the same worker | | 1.35 |
+| keep each job within a rack | | 1.22 |
+| *for comparison: the first four rows without the new guess* | 1.34 | 2.29 |
+| *the same with four times the memory* | 1.00 | 1.32 |
+
+**What was left was the rebuild itself.** With 16 tasks over 400 workers, a stage escapes the loss of 48 of them one time in
+eight, and shuffles widen the damage, so nearly every job went back to its last cut. Even ample memory gave 1.32. So a job
+now keeps to one rack, if that has 64 slots, four for each task, and room. The day's reruns fell from 23,400 to 6,100. This
+makes fewer jobs suffer, and not each suffer less: the worst is still 1.4 to 1.5. One rack's share of a rush is about 1% of
+the day's jobs, which is why p99 sits on the bar. The gain from keeping a job's tasks apart is unclear without racks (seed 3
+gave 1.50); with racks and the old guess, it made 3.45 into 1.17 with no failure.
+
+**Wrong guesses.** Protecting each job's next cut but one, tried first, made things worse (1.75 against 1.34). Racks, tried
+before the guess was fixed, gave 3.5 with no failure at all, since they crowd workers. They still can: filling a rack's workers
+to 90% before leaving it gave 1.85 on seed 3, against 1.23 at 70% and 1.24 at the shipped 60%.
+
+## What was tried before that
 The tuning was done on one-task chains with ample memory, four to six hours with one rush, since those take seconds.
 
 **Foresight** chose the cut that minimised its own bytes plus a guess at all the job's later cuts, from its remaining
@@ -64,10 +107,10 @@ against 1.35 without.
 
 **Timing mattered more than choice.** A margin of one, two and three stages gave 1.27, 1.35 and 1.46 times the optimum,
 with 0.39%, 0.10% and 0.03% of tasks held. Counting none, a tenth and three tenths of other jobs' planned cuts as ahead in
-the queue gave 1.28, 1.35 and 1.53, with 0.46%, 0.10% and 0.03% held. Two stages and a tenth were shipped.
+the queue gave 1.28, 1.35 and 1.53, with 0.46%, 0.10% and 0.03% held. The adaptive lead has two stages and a tenth.
 
 **Counting a cut's own upload time in full** was a wrong guess. It made a 640 GB cut due because it was huge, when waiting
-one stage would have offered a small one. The link's part of the lead is now capped at a quarter of the budget.
+one stage would have offered a small one. The link's part of the lead is capped at a quarter of the budget.
 
 No min-cut was built, and sizes from earlier runs are not used. Graphs with bypasses are offered each stage together with
 all that bypasses it; the random tests cover them, but no benchmark does.
@@ -78,11 +121,10 @@ cut is of use only if every one of its files survives on 16 or more workers for 
 and eviction (bugs-found.md) brought a single rush to 1.08 and 1.10 on two seeds.
 
 ## What is open
-- A rush needs nearly all of the link, and once the link is behind, cuts seem to get dearer, which keeps it behind. So a
-  rush goes either well (1.1) or badly (1.5 to 2). I have not traced what tips the full day's rushes over.
-- The fixed lead at 80% won on both full days, lost with 60 s stages and tied elsewhere. That is one seed each, with an
-  outcome that tips. If several seeds agree, it should ship instead: it is simpler too.
-- The whole benchmark takes about 50 minutes of CPU on a busy machine; `--only` and `--policies` run part of it.
-- The rack's loss costs 23,400 reruns. With shuffles every job has files on the rack, and memory holds too few of their
-  ancestors, so a rebuild may take most of a budget: 600 s of a 1,500 s job is 1.4 before any wait for the link. The jobs
-  of one rush are 8% of the day's, so they are the p99. I doubt that any choice of cuts reaches 1.25 at this budget.
+- The workload draws stage sizes independently, which favours the new guess. Where outputs follow inputs, a large stage will
+  be underestimated, and its tasks will wait for eviction or run again. Sizes from a recipe's earlier runs would serve both.
+- Keeping jobs within racks has run only in the simulator, where senders and switches are not limited, and the random
+  faults use racks too small for it. The fixed lead has not been compared with the adaptive one on real processes.
+- The link idles for the first seven minutes of a rush. Saving cheap cuts then might add the margin that p99 lacks.
+- With equal sizes or 60 s stages the link is too slow for a rush whatever is chosen.
+- A simulated day takes two to five minutes of CPU for each policy; `--only` and `--policies` run part of the benchmark.
