@@ -8,11 +8,13 @@ durable storage. An entry's figures are of the code as it then was.
 
 - [main-job.md](main-job.md): the workload behind the number that matters, and how it is verified.
 - [baseline.md](baseline.md): that number, commit by commit.
+- [main-job-speed.md](main-job-speed.md): where its time goes, and what has been done about that.
 - [rivals.md](rivals.md): memory copies, write-through and Ray, and how each was made fast.
 
 ## Lineage and the budget
 
 - [budget-unit.md](budget-unit.md): what "original job time" means when a stage has many tasks.
+- [lineage-records.md](lineage-records.md): what the catalog records, and when it lets go.
 - [checkpoint-choice.md](checkpoint-choice.md): which cut to save and when, and the policies that lost.
 - [recovery-order.md](recovery-order.md): what to regrow after a failure, and in what order.
 - [eviction.md](eviction.md): what a full worker gives up first.
