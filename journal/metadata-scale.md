@@ -1,6 +1,6 @@
 # Fifty million files and a thousand workers
 
-Every figure here is from a 32-core VM that was shared with other work, at a load average of 70 to
+Unless said otherwise, figures are from a 32-core VM that was shared with other work, at a load average of 70 to
 200. Rates are lower bounds, and latencies say more about the machine than about the code. Runs were
 made one after another and not alternately, so only large differences mean anything.
 
@@ -34,13 +34,36 @@ live files have a checkpoint.
 | an empty replica catches up, s | 0.9 | 1.8 | 2.0 | |
 
 The two low rates in the middle were measured while a thousand-node cluster ran on the same machine.
-**No run has reached 50 million.** One from before the last fixes was stopped at about 30 million,
-growing by about 50,000 files a second, with 2.2 GiB on disk and a leader of 4.4 GiB.
 
 At 10 million, listing a prefix of a million files took 11 s and removing it 67 s, both under the
 churn. Another client's slowest `stat` meanwhile took 57 ms and 558 ms. No task was run twice, but 55
 were rebuilt, which fails the benchmark. The cause was not found. Our guess is sessions that broke while
 the machine was most loaded; `sessions_broken` was added afterwards to tell.
+
+## The first full run
+Commit `0231996`, 23 minutes, at a load average of 15 to 30. Two fault checks shared the machine and its disk
+while the last column was measured, so its rates are lower bounds.
+
+| files | 1 million | 10 million | 50 million | the bar |
+|---|---|---|---|---|
+| not durable, millions | 1.0 | 4.6 | 10.5 | 10 |
+| `commits_per_s`, and as many deletes | 90,200 | 44,700 | **14,200** | 50,000 |
+| at one output a task | 30,700 | 10,500 | 9,600 | |
+| growing, with no deletes | 128,000 | 95,000 | 60,400 | |
+| `commit_p99_ms` | 17 | 66 | **66** | 20 |
+| `disk_bytes_per_file` | 293 | 101 | 69 | 250 |
+| `rss_gib` | 0.64 | 2.77 | **4.08** | 4 |
+| `failover_s` | 1.5 | 2.1 | 2.2 | 3 |
+| `failover_located_s` | 2.8 | 30 | 34 | |
+| `restart_s` | 1.8 | 3.2 | 2.0 | 10 |
+| an empty replica catches up, s | 0.4 | 2.0 | 5.0 | |
+
+Listing a million files took 5.9 s and removing them 18 s; another client's slowest `stat` took 53 and 109 ms.
+
+The run failed its own check: 21 tasks were rebuilt though no copy was lost. Sessions broke 1,017 times under
+an unchanged leader, about once for each worker, which would explain them and the 340 tasks that ran twice. Why
+they broke is not known; one stall of the leader would do it. The rate with deletes is a quarter of the rate
+without, so removing old jobs is the first thing to profile at this size.
 
 ## The bottlenecks, in the order met
 At a million files, with deletes keeping pace:
@@ -128,7 +151,7 @@ At the core's one thread: about 12 µs a file on this loaded machine with delete
 are far from busy, but compaction takes most of a core on each coordinator. The other end is RAM, at
 about 200 bytes for each copy in the cluster: 4 GiB is some 15 million copies. Durable files with no
 copy cost only disk, under 100 bytes each. So the targets sit near the end of one group in both
-rate and RAM, and a full run on a quiet machine has yet to show on which side.
+rate and RAM, and the full run fell on the wrong side of both.
 
 ## Ten thousand workers and a billion files
 This is arithmetic, not measurement. A billion files are under 100 GB on each coordinator, which RocksDB
