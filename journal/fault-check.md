@@ -68,8 +68,8 @@ three coordinators, the durable service, six workers in three racks, and one for
 from `regrow help`, by someone who had written neither the store nor the checker. The settings were the fault run's,
 but with two slots a worker. Five clients recorded throughout, and a sixth was killed every 17 s.
 
-A power cut kills a VM's programs and drops what they had not synced. Each run has 86 faults in about eight minutes,
-in an order drawn from its seed. Most cuts fall during one of the other faults.
+A power cut kills a VM's programs and drops what they had not synced. Each run has 86 faults in an order drawn from its
+seed, over eight minutes in the first and seven in the second. Most cuts fall during one of the other faults.
 
 - **46 power cuts:** 10 of one coordinator, which twice came back with an empty disk; 8 of all three; 8 of the durable
   service; 4 times those two within a second; 6 of a worker or a rack; and 6 of all ten servers at once.
@@ -80,12 +80,15 @@ Then every file is read, all ten servers lose power, the workers come back empty
 | commit | seed | operations | jobs | rebuilds | worst exposure | peak memory | files read at the end | violations |
 |---|---|---|---|---|---|---|---|---|
 | 84ebd4d | 1 | 962,294 | 4,819 | 40,126 | 0.9999 | 0.89 | 4,850 in 39 s, and again in 54 s | 0 |
+| c8f9900 | 2 | 601,448 | 2,947 | 20,900 | 0.9999 | 0.88 | 3,782 in 49 s, and again in 62 s | 0 |
 
-No node panicked or ended by itself.
+No node panicked or ended by itself. The second reading tests checkpoints more than lineage, because the link catches up
+during the first: it needed no rebuild in one run and 16 in the other. So the second run's last fault, a cut of all ten
+servers under load, matters more. Reading after it took 2,161 rebuilds.
 
-**Did the cuts bite?** Each start left an unsynced file beside the node's folder. In the first run, 130 of 138 were empty
-after the next cut. The other 8 were on the slowed disks: slowing one seems to flush it. Then `fsync` was made to do
-nothing, with `LD_PRELOAD`, for 8 s of load and one cut. On the coordinators that gave 3,205 violations of four promises.
+**Did the cuts bite?** Each start left an unsynced file beside the node's folder. In each run, 130 of 138 were empty
+after the next cut. The other 8 were on the slowed disks: slowing one seems to flush it. On the first commit, `fsync` was then made
+to do nothing, with `LD_PRELOAD`, for 8 s of load and one cut. On the coordinators that gave 3,205 violations of four promises.
 On the durable service, saved files could not be read and jobs never ended, which **Recovers** reported after its 300 s.
 No wrong byte was served. The store goes on asking for an object that is gone, and says which.
 
