@@ -128,7 +128,15 @@ impl Coordinator {
         become_node();
         crate::allocator::use_mimalloc();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(regrow_coordinator::run(config))
+        let Err(error) = runtime.block_on(regrow_coordinator::run(config)) else { return Ok(()) };
+        // Its log may be on the disk that has just filled up.
+        let _ = std::io::Write::write_all(
+            &mut std::io::stderr(),
+            format!("error: {error:#}\n").as_bytes(),
+        );
+        // An ordinary exit would destroy RocksDB's globals under threads that still use them, and abort.
+        // SAFETY: a coordinator may be killed at any moment, so it has nothing to clean up.
+        unsafe { libc::_exit(1) }
     }
 }
 
