@@ -41,3 +41,34 @@ durable storage. An entry's figures are of the code as it then was.
 - [bugs-found.md](bugs-found.md): the bugs that the checks found, and their fixes.
 
 ## Bars
+
+Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are in bold.
+
+| what | bar | measured |
+|---|---|---|
+| `pipelines`, three runs: `share_rack_loss` | 0.70 | 0.826, 0.787, 0.761 |
+| `pipelines`: `share` | 0.80 | **0.763, 0.747, 0.767** |
+| `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.928, 0.920** |
+| `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
+| `rivals` | 1.1, 1.3, 4, 1.25 | No full run has ended. Small, noisy ones: **0.4 to 0.7** of two copies, **0.4 to 0.8** of three |
+| corpus: deterministic programs accepted | 15, all | 32 of 32 |
+| corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
+| `sandbox`: `launch_overhead_ms`, `io_slowdown` | 5, 1.1 | 3.7, 1.03 (a shell pipeline 1.5, pandas 2.0, DuckDB 1.4) |
+| `marlow`: `worst_exposure_over_budget` | 1 | 1.000 |
+| `marlow`: `slowdown_p99` | 1.25 | 1.23; one commit earlier, two other seeds gave **1.26** and 1.20 |
+| `marlow`: `bytes_over_optimum` | 1.6 | 1.46 |
+| `recovery`: `budget_violations`, `lost_files` | 0, 0 | 0, 0 |
+| `recovery`: `first_read_p99_over_budget` | 2 | 1.23 for a killed rack; **3.7** for a frozen one, and **3.7** for all workers |
+| `recovery`: `rerun_over_minimum` | 1.2 | 1.13; on `7bce8fe`, **1.43** for a frozen rack |
+| `pressure`: `failed_jobs`, `lost_files`, `peak_memory_over_limit` | 0, 0, 1.05 | 0, 0, 1.01 |
+| `metadata` (`0231996`), at 50 million: `commits_per_s` | 50,000 | **14,200** |
+| `metadata`: `commit_p99_ms`, `rss_gib` | 20, 4 | **66**, **4.08** |
+| `metadata`: `disk_bytes_per_file`, `failover_s`, `restart_s` | 250, 3, 10 | 69, 2.2, 2.0 |
+| `scale`: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.1 |
+| `scale`: `leader_cpu_per_task_growth` | 1.5 | **1.78** |
+| `faults`, 30 minutes: `violations` | 0 | **2** in 535 faults, both one bug, since fixed ([bugs-found.md](bugs-found.md)) |
+| simulator: seeds with a violation | 0 of 10,000 | 0 of 10,000 |
+| planted bugs missed (an earlier commit) | 0 of 6 | 0 of 6 |
+| on 11 VMs, with power cuts: violations | 0 | 0, in 86 faults and 601,448 operations |
+
+Not built yet: the `tail`, `io` and `python` benchmarks, and speed on separate machines.

@@ -15,6 +15,13 @@ below.
 | `cbbd775` | its child: every task pinned | 101 | 3828 | - | 2537 | 2489 | 0.663 | 0.650 | - | 0 | 0 |
 | `5d5970e` | not pinned | 102 | 3874 | - | 2763 | - | 0.713 | - | - | 0 | 0 |
 | `cbbd775` | pinned | 102 | 3815 | - | 2517 | 2585 | 0.660 | 0.678 | - | 0 | 0 |
+| `c8f9900` | pinned; cheapest cut | 3060179111 | 3968 | 3262 | 3027 | 3277 | 0.763 | 0.826 | 0.928 | 0 | 0 |
+| `c8f9900` | the same | 3945965194 | 4345 | 3525 | 3243 | 3421 | 0.747 | 0.787 | 0.920 | 0 | 0 |
+| `c8f9900` | the same | 1740854847 | 4097 | - | 3144 | 3117 | 0.767 | 0.761 | - | 0 | 0 |
+
+In two of the last three rows the run that lost a rack was the faster. That is not explained. The lost workers'
+cores stay in the machine and take over the store's own work, and that run always comes last, so
+`share_rack_loss` here is kinder than a real loss would be. Reading back, off the clock, reran 340 to 1,450 tasks.
 
 ## Reading the first two rows
 

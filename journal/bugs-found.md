@@ -153,3 +153,10 @@ Test: `a_put_that_breaks_off_or_lies_leaves_nothing`.
 
 Found by `bench metadata` at 6 million files, where eviction took 80% of the leader's core. It cost time and no
 answer, so the benchmark is its only test. [metadata-scale.md](metadata-scale.md) has this and the other bottlenecks.
+
+## A coordinator whose disk was full aborted instead of exiting with its error
+
+Found by a 30-minute fault run (seed 2194138097), as a violation of **NoCrash**. The coordinator printed its error and
+returned from `main`, and then died with `pthread lock: Invalid argument`, which is RocksDB using a mutex that the
+exit had destroyed. It now ends with `_exit`. The race has no regression test of its own, only the fault run's full
+disks, and the 30 minutes have not been run again since.
