@@ -66,7 +66,8 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | `metadata`: `disk_bytes_per_file`, `failover_s`, `restart_s` | 250, 3, 10 | 69, 2.2, 2.0 |
 | `scale`: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.1 |
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | **1.78** |
-| `faults`, 30 minutes: `violations` | 0 | **2** in 535 faults, both one bug, since fixed ([bugs-found.md](bugs-found.md)) |
+| `faults`, two runs of 30 minutes: `faults`, `operations` | 300, 1,000,000 | 545 and 536; 3.3 and 3.2 million |
+| `faults`: `violations` | 0 | 0 with seed 4; **2** with a new seed, both one bug, since fixed ([bugs-found.md](bugs-found.md)) |
 | simulator: seeds with a violation | 0 of 10,000 | 0 of 10,000 |
 | planted bugs missed (an earlier commit) | 0 of 6 | 0 of 6 |
 | on 11 VMs, with power cuts: violations | 0 | 0, in 86 faults and 601,448 operations |

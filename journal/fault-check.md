@@ -59,7 +59,11 @@ On a shared machine of 32 cores, with a load average between 30 and 160. Each ro
 Seed 4's two violations were one event: a damaged upload got an error that was not retryable
 ([bugs-found.md](bugs-found.md)). The second was the checker's own mistake. It took a write with such an error to have
 happened, and then found no order for what followed. Its outcome now counts as unknown, and the error is still a
-violation. The 30 minutes have not been run again since the fix.
+violation.
+
+Two more runs of 30 minutes were made on `c8f9900`, at once. Seed 4 had 545 faults, 3,320,339 operations and no
+violation. Seed 2194138097 had 536 faults, 3,231,854 operations and **2**: twice, a coordinator whose disk was full
+aborted while exiting. Nothing was lost or wrong. That is fixed, and the 30 minutes have not been run since.
 
 ## On separate machines
 
