@@ -20,6 +20,7 @@ mod report;
 mod rivals;
 mod sandbox;
 mod scale;
+mod setup;
 mod usage;
 mod workload;
 

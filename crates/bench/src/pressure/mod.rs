@@ -20,9 +20,9 @@ use crate::{
     machine,
     no_store::{self, Medium},
     outcome::Verdict,
-    pipelines::RACKS_MAX,
     ratios::Ratios,
     report,
+    setup::RACKS_MAX,
     workload::{self, Plan},
 };
 

@@ -8,48 +8,31 @@ mod copies;
 mod ray;
 mod report;
 
-use std::time::Duration;
-
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use regrow::local::Options;
-use regrow_core::ByteCount;
 
 use self::{copies::Protection, report::Standings};
 use crate::{
     cluster::{self, Fault, HalfTime},
-    machine,
-    no_store::{self, Medium},
     outcome::Outcome,
-    pipelines::cluster_options,
-    ratios::Ratios,
+    setup::{Flags, Setup},
     usage::Usage,
-    workload::{self, Input, Plan, Shape, Workload},
+    workload::{Input, Plan, Shape, Workload},
 };
 
+/// Three copies need three racks after one is lost.
+const SLOTS_MIN: usize = 4;
 /// Write-through runs one job in this many. All of them would take it a quarter of an hour.
 const JOBS_PER_WRITE_THROUGH_JOB: usize = 8;
 
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
-    /// Repeat a workload and its data [default: a fresh one]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// Shorten the runs, for development [default: two for each slot]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
-    jobs: Option<u16>,
-    /// How many single-slot workers [default: one for each core, at least 4]
-    #[arg(long, value_parser = clap::value_parser!(u16).range(4..))]
-    slots: Option<u16>,
-    /// What the median task writes [default: 10MiB]
-    #[arg(long, value_name = "SIZE")]
-    task_size: Option<ByteCount>,
+    #[command(flatten)]
+    flags: Flags,
     /// Make only these runs, after the no-store run [default: all]
     #[arg(long, value_delimiter = ',', value_name = "RUN")]
     only: Vec<Contender>,
-    /// Jobs that have not ended this long into a run have failed
-    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
-    deadline: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -70,31 +53,23 @@ struct Run {
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
-    let seed = arguments.seed.unwrap_or_else(workload::fresh_seed);
-    let slots = arguments.slots.map_or(machine::cores().max(4), usize::from);
-    println!("rivals, with --seed {seed}, on {slots} slots and {} cores", machine::cores());
-    machine::warn_if_busy()?;
-    let full = Shape::for_slots(slots);
-    let jobs = arguments.jobs.map_or(full.jobs, usize::from);
-    let workload =
-        Shape { jobs, task_size: arguments.task_size.unwrap_or(full.task_size) }.draw(seed);
-    let (plan, _inputs) = Plan::prepare(workload, slots, arguments.deadline).await?;
+    let (flags, slots) = (&arguments.flags, arguments.flags.slots(SLOTS_MIN));
+    ensure!(slots >= SLOTS_MIN, "the rivals need at least {SLOTS_MIN} slots: raise --slots");
+    flags.introduce("rivals", slots)?;
+    let workload = flags.shape(Shape::for_slots(slots)).draw(flags.seed);
+    let setup = Setup::measure(workload, slots, flags.deadline).await?;
+    setup.print_workload()?;
+    let Setup { plan, reference, options, .. } = &setup;
 
-    crate::report::announce("no store");
-    let reference = no_store::run(&plan, Medium::HugeTmpfs).await?;
-    let ratios = Ratios::of(&reference);
-    let options = cluster_options(&plan, ratios);
-    crate::report::print_workload(&plan, &reference, ratios, &options)?;
-
-    let mut standings = Standings::new(&plan.workload, reference.outcome);
+    let mut standings = Standings::new(&plan.workload, reference.outcome.clone());
     for &contender in Contender::value_variants() {
         if arguments.only.is_empty() || arguments.only.contains(&contender) {
             crate::report::announce(contender.key());
             let plan = Plan { workload: contender.part_of(&plan.workload), ..plan.clone() };
-            standings.add(contender, &plan.workload, contender.run(&plan, &options).await);
+            standings.add(contender, &plan.workload, contender.run(&plan, options, flags).await);
         }
     }
-    standings.conclude(seed, &options)
+    standings.conclude(flags.seed, options)
 }
 
 impl Contender {
@@ -122,11 +97,12 @@ impl Contender {
         part
     }
 
-    async fn run(self, plan: &Plan, options: &Options) -> Result<Run> {
+    async fn run(self, plan: &Plan, options: &Options, flags: &Flags) -> Result<Run> {
         match self {
             Self::Regrow => {
                 let fault = Fault::LoseFullestRack(HalfTime::HalfOfTasksSaved);
-                let run = cluster::run(plan, options, fault, None).await?;
+                let run =
+                    cluster::run(plan, options, fault, flags.folder_to_keep(self.key())).await?;
                 Ok(Run { outcome: run.outcome, usage: run.observed.usage, limits: None })
             }
             Self::TwoCopies => copies::run(plan, options, Protection::Copies(2)).await,
