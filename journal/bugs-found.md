@@ -160,3 +160,17 @@ Found by a 30-minute fault run (seed 2194138097), as a violation of **NoCrash**.
 returned from `main`, and then died with `pthread lock: Invalid argument`, which is RocksDB using a mutex that the
 exit had destroyed. It now ends with `_exit`. The race has no regression test of its own, only the fault run's full
 disks, and the 30 minutes have not been run again since.
+
+## A worker with other storage could make a file "durable" where nobody else could read it
+
+Known from reading, and until now only a warning in the README. Comparing addresses would not do: one store may have
+several, and `localhost` or an unmounted disk puts two behind one. So the first worker leaves an empty object with a
+random name, the *mark*, and the log records the first mark that it is shown. A worker looks for that mark before its
+first write in a session and **after every write**, which costs one `HEAD` an object. Checking once would have missed
+storage that is swapped under running workers. A mark with a fixed name and a random body was the first idea; it needs
+a conditional write, which not every S3 has, and its `GET` would queue behind the throttle.
+
+A worker that never saw the mark is retired, since it could get no task past the gate. One that did see it stays and
+only refuses to write, because after a wipe its copies may be all that is left. `regrow check --adopt` is the way out
+when the storage is gone for good. Not caught: a full *copy* of the bucket, which has the mark too, and an older state
+of it (`regrow check` finds what that lacks). Tests: `wrong_storage.rs`.

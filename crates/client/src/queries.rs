@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use regrow_core::{
     ClusterStatus, Entry, Explanation, FileInfo, FilePath, Lineage, ObjectId, Page, Recipe,
-    RecipeInfo, RecordedCheckpoint, Request, Response, Result,
+    RecipeInfo, RecordedCheckpoint, Request, Response, Result, StorageMark,
 };
 
 use crate::{
@@ -38,6 +38,27 @@ impl Client {
     ) -> Result<Page<Entry>> {
         match self.call(Request::List { prefix: prefix.to_owned(), after, limit }).await? {
             Response::Entries(page) => Ok(page),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// The mark by which the cluster's durable storage is known, once it has one.
+    pub async fn storage_mark(&self) -> Result<Option<StorageMark>> {
+        match self.call(Request::ShowStorage).await? {
+            Response::Storage(mark) => Ok(mark),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Takes the storage that holds `mark` for the cluster's, if its mark is now `replaces`. Gives
+    /// whichever mark it then has.
+    pub async fn claim_storage(
+        &self,
+        mark: StorageMark,
+        replaces: Option<StorageMark>,
+    ) -> Result<StorageMark> {
+        match self.call(Request::ClaimStorage { mark, replaces }).await? {
+            Response::Storage(Some(mark)) => Ok(mark),
             other => Err(unexpected(&other)),
         }
     }

@@ -39,19 +39,20 @@ async fn write(
         Ok(MemoryFile { bytes, digests: copy.digests.clone() })
     };
     let files = copies.into_iter().map(in_memory).collect::<Result<_, String>>()?;
-    let (_, checkpoints) = worker.checkpoints().map_err(|error| error.message)?;
-    checkpoints.write(object, files, compression).await.map_err(|error| error.message)
+    let storage = worker.storage().map_err(|error| error.message)?;
+    let write = storage.checkpoints.write(object, files, compression);
+    storage.write(worker, write).await.map_err(|error| error.message)
 }
 
 pub(crate) async fn delete(worker: Arc<Worker>, objects: Vec<ObjectId>) {
-    if let Err(error) = async { worker.checkpoints()?.1.delete(&objects).await }.await {
+    if let Err(error) = async { worker.storage()?.checkpoints.delete(&objects).await }.await {
         tracing::warn!(%error, "cannot delete objects from durable storage");
     }
 }
 
 pub(crate) async fn list(worker: Arc<Worker>, outbox: SessionOutbox) {
     let listing = async {
-        let mut pages = worker.checkpoints()?.1.list();
+        let mut pages = worker.storage()?.checkpoints.list();
         while let Some(page) = pages.next().await {
             let _ = outbox.send(Report::Objects(page?));
         }

@@ -19,6 +19,7 @@ mod outbox;
 mod serve;
 mod session;
 mod start;
+mod storage;
 mod worker;
 
 pub use config::Config;

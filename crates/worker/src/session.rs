@@ -15,7 +15,7 @@ use tokio::{
 };
 use tonic::{Status, Streaming};
 
-use crate::{attempt, checkpoint, fetch, outbox::SessionOutbox, worker::Worker};
+use crate::{attempt, checkpoint, fetch, outbox::SessionOutbox, storage, worker::Worker};
 
 /// A try is given up sooner if another coordinator says that it leads.
 const WELCOME_PATIENCE: Duration = Duration::from_secs(10);
@@ -119,14 +119,10 @@ impl Sessions {
         let _ = release.send(());
         tracing::info!(leader = &*contact.address, %epoch, "a session has begun");
         let heartbeat = heartbeat.clamp(HEARTBEAT_MIN, HEARTBEAT_MAX);
-        Ok(Session {
-            contact,
-            commands,
-            outbox,
-            heartbeat,
-            errands: JoinSet::new(),
-            first_commands,
-        })
+        let mut errands = JoinSet::new();
+        self.worker.storage().iter().for_each(|storage| storage.forget_mark());
+        errands.spawn_on(storage::vet(self.worker.clone(), outbox.clone()), &self.worker.data);
+        Ok(Session { contact, commands, outbox, heartbeat, errands, first_commands })
     }
 
     fn accept(&mut self, contact: &Contact, cluster: ClusterId, epoch: Epoch) -> Result<(), End> {

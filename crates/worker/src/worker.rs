@@ -6,7 +6,6 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use regrow_client::Client;
 use regrow_core::{ClusterId, ErrorKind, Incarnation, Peer, Result, WorkerInfo};
-use regrow_durable::Checkpoints;
 use regrow_proto::Token;
 use tokio::runtime::Handle;
 
@@ -18,6 +17,7 @@ use crate::{
     holdings::Holdings,
     memory::{Room, Tmpfs},
     outbox::Outbox,
+    storage::Storage,
 };
 
 /// One life of a worker.
@@ -34,7 +34,7 @@ pub(crate) struct Worker {
     pub(crate) fetches: Fetches,
     /// For programs, and for its connections to peers.
     pub(crate) client: Client,
-    checkpoints: Mutex<Option<(ClusterId, Checkpoints)>>,
+    storage: Mutex<Option<Arc<Storage>>>,
 }
 
 impl Worker {
@@ -74,7 +74,7 @@ impl Worker {
             attempts: Attempts::new(&config, host.can_pin())?,
             fetches: Fetches::new(),
             client: Client::new(config.coordinators.clone(), token.clone()),
-            checkpoints: Mutex::default(),
+            storage: Mutex::default(),
             config,
             token,
         }))
@@ -86,20 +86,17 @@ impl Worker {
         self.attempts.withdraw_settled();
     }
 
-    /// The worker's cluster and its checkpoints. Nothing is set up until they are first needed.
-    pub(crate) fn checkpoints(&self) -> Result<(ClusterId, Checkpoints)> {
+    /// Durable storage, for the cluster that the worker serves.
+    pub(crate) fn storage(&self) -> Result<Arc<Storage>> {
         let cluster = self.holdings.cluster().ok_or_else(|| {
             let why =
                 format!("worker {} has not joined a cluster yet; try again", self.config.name);
             ErrorKind::TryAgain.because(why)
         })?;
-        let mut known = self.checkpoints.lock();
+        let mut known = self.storage.lock();
         match &*known {
-            Some(current) if current.0 == cluster => Ok(current.clone()),
-            _ => {
-                let checkpoints = Checkpoints::connect(&self.config.durable, &self.token, cluster)?;
-                Ok(known.insert((cluster, checkpoints)).clone())
-            }
+            Some(storage) if storage.cluster == cluster => Ok(storage.clone()),
+            _ => Ok(known.insert(Arc::new(Storage::connect(self, cluster)?)).clone()),
         }
     }
 }

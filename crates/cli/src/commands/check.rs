@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::ready};
 use regrow::local::Cluster;
 use regrow_client::{Client, Config};
-use regrow_core::{ObjectId, RecordedCheckpoint};
+use regrow_core::{ObjectId, RecordedCheckpoint, StorageMark};
 use regrow_durable::{Checkpoints, Target};
 use serde_json::json;
 
@@ -29,6 +29,10 @@ pub(crate) struct Check {
     /// Also read every checkpoint in full, and compare it with its file's digest
     #[arg(long)]
     verify: bool,
+    /// First take this storage for the cluster's, in place of one that is lost for good. Every
+    /// worker must be stopped
+    #[arg(long)]
+    adopt: bool,
     #[command(flatten, next_help_heading = "Durable storage, unless `up` started the cluster")]
     storage: StorageFlags,
 }
@@ -47,6 +51,9 @@ impl Check {
     pub(crate) async fn run(self, client: &Client, format: Format) -> Result<()> {
         let (config, cluster) = (Config::discover()?, client.status().await?.cluster);
         let storage = Checkpoints::connect(&self.target(&config)?, &config.token()?, cluster)?;
+        if self.adopt {
+            adopt(client, &storage).await?;
+        }
         let before: Counts = client.list_objects().try_collect().await?;
         let tally = tally(client, self.verify.then_some(&storage)).await?;
         let stored = storage.list().try_concat().await?.into_iter().collect();
@@ -75,6 +82,14 @@ impl Check {
             (None, None) => Err(BadUsage("give the --durable-endpoint".to_owned()).into()),
         }
     }
+}
+
+async fn adopt(client: &Client, storage: &Checkpoints) -> Result<()> {
+    let (old, new) = (client.storage_mark().await?, StorageMark(rand::random()));
+    storage.mark(new).await?;
+    let taken = client.claim_storage(new, old).await?;
+    ensure!(taken == new, "the cluster took another storage meanwhile; see `regrow status`");
+    Ok(())
 }
 
 async fn tally(client: &Client, verify_in: Option<&Checkpoints>) -> Result<Tally> {

@@ -1,21 +1,8 @@
 //! A cluster as real machines run it: each role started alone, then `init`.
 
-use std::{
-    net::TcpListener,
-    process::{Child, Stdio},
-};
+use std::net::TcpListener;
 
-use crate::harness::{User, eventually, finish, items};
-
-/// A node that is killed when this is dropped.
-struct Running(Child);
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
-    }
-}
+use crate::harness::{Running, User, eventually, finish, items};
 
 #[test]
 fn roles_started_from_flags_and_files_make_a_cluster() {
@@ -26,10 +13,7 @@ fn roles_started_from_flags_and_files_make_a_cluster() {
         listeners.map(|it| it.local_addr().unwrap());
     let peers = format!("{first},{second},{third}");
     let user = User::new();
-    let start = |line: String| {
-        let mut command = user.command(&line);
-        Running(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap())
-    };
+    let start = |line: String| Running::start(user.command(&line));
     user.regrow("token token").succeeds();
     user.regrow("token token").fails(1, &["exists"]);
 

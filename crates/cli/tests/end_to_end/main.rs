@@ -24,3 +24,4 @@ mod recipes;
 mod reruns;
 mod storage;
 mod unpinned;
+mod wrong_storage;

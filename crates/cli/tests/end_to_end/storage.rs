@@ -19,7 +19,8 @@ fn storage(site: &Site) -> Vec<Node> {
 /// The objects of checkpoints, as files of the bundled service.
 fn objects(site: &Site) -> Vec<PathBuf> {
     let bucket = site.cluster.data_dir(&storage(site)[0]).join("buckets/regrow");
-    fs::read_dir(bucket).unwrap().map(|entry| entry.unwrap().path()).collect()
+    let files = fs::read_dir(bucket).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|file| !file.to_string_lossy().contains("%2Fmark-")).collect()
 }
 
 fn says(answer: &Value, words: &str) -> bool {

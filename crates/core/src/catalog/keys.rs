@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use super::records::*;
 use crate::{
     ContentHash, Epoch, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response, StageId,
-    TaskId,
+    StorageMark, TaskId,
 };
 
 /// The key of a record of type `T`, or a prefix of such keys.
@@ -38,6 +38,10 @@ impl<T> Key<T> {
 
 pub(crate) fn cluster() -> Key<ClusterRecord> {
     Key::new(b'C', &[])
+}
+
+pub(crate) fn storage() -> Key<StorageMark> {
+    Key::new(b'D', &[])
 }
 
 pub(crate) fn counters() -> Key<Counters> {

@@ -28,6 +28,7 @@ mod results;
 mod runs;
 mod sessions;
 mod status;
+mod storage;
 mod uploads;
 
 use std::{collections::BTreeMap, mem, time::Duration};

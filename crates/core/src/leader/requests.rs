@@ -67,6 +67,8 @@ impl Core {
             Request::Explain { path } => self.explain(&path)?,
             Request::ListCheckpoints { after } => self.list_checkpoints(after.as_deref())?,
             Request::ListObjects { after } => self.list_objects(after.as_deref())?,
+            Request::ShowStorage => self.show_storage(),
+            Request::ClaimStorage { mark, replaces } => self.claim_storage(mark, replaces)?,
             Request::Status => Response::Status(Box::new(self.status())),
         };
         Ok(Some(response))

@@ -57,6 +57,8 @@ pub(super) struct Workers {
 pub(super) struct Member {
     pub(super) record: WorkerRecord,
     pub(super) session: Option<SessionId>,
+    /// Why this leader would not have it.
+    pub(super) turned_away: Option<String>,
 }
 
 /// A worker that has a session.
@@ -93,7 +95,7 @@ impl Workers {
     pub(super) fn recover(catalog: &Catalog, now: Moment) -> Self {
         let records = catalog.scan(&keys::worker(""), None, usize::MAX).into_iter();
         let member = |(_, record): (_, WorkerRecord)| {
-            (record.info.peer.name.clone(), Member { record, session: None })
+            (record.info.peer.name.clone(), Member { record, session: None, turned_away: None })
         };
         let members: BTreeMap<_, _> = records.map(member).collect();
         let was_up = members.iter().filter(|(_, member)| member.record.standing == Standing::Up);
@@ -232,6 +234,7 @@ impl Core {
             Report::Uploaded { object, result } => self.on_uploaded(session, object, result),
             Report::FetchFailed { file, .. } => self.on_hand_over_failed(file.id),
             Report::Objects(objects) => self.delete_orphans(objects),
+            Report::WrongStorage { why } => self.on_wrong_storage(session, why),
         }
     }
 
@@ -239,7 +242,8 @@ impl Core {
         let Hello { worker: info, cluster, running, finished } = hello;
         let name = info.peer.name.clone();
         let Some(record) = self.admit_incarnation(session, &info) else { return };
-        self.workers.members.insert(name.clone(), Member { record, session: Some(session) });
+        let member = Member { record, session: Some(session), turned_away: None };
+        self.workers.members.insert(name.clone(), member);
         let is_foreign = cluster.is_some_and(|cluster| cluster != self.cluster);
         self.workers.racks.join(session, &info);
         self.workers.memory += info.memory;

@@ -54,6 +54,9 @@ impl Core {
                  wait. Check the service and the way to it."
             ));
         }
+        let members = self.workers.members.values();
+        let lost = members.filter(|member| member.record.standing == Standing::Lost);
+        warnings.extend(lost.filter_map(|member| member.turned_away.clone()));
         warnings.extend(self.link_warning());
         if let Some(why) = self.why_jobs_queue().filter(|_| !self.jobs.queued.is_empty()) {
             warnings.push(format!("{} jobs are queued because {why}.", self.jobs.queued.len()));

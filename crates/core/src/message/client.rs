@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     ByteCount, Checkpoint, Content, FileId, FilePath, JobId, JobSpec, ObjectId, Peer, Recipe,
-    RequestToken, Source,
+    RequestToken, Source, StorageMark,
 };
 
 /// A client's request. Each is safe to retry: one that changes something carries a token, and is
@@ -66,6 +66,12 @@ pub enum Request {
     /// Every object that is recorded, and how many checkpoints it is kept for.
     /// Gives [`Response::Objects`].
     ListObjects { after: Option<String> },
+    /// The mark by which the cluster's durable storage is known, once it has one.
+    /// Gives [`Response::Storage`].
+    ShowStorage,
+    /// Takes the storage that holds `mark` for the cluster's, if its mark is now `replaces`.
+    /// Gives [`Response::Storage`], with whichever mark it then has.
+    ClaimStorage { mark: StorageMark, replaces: Option<StorageMark> },
 }
 
 impl Request {
@@ -96,6 +102,7 @@ pub enum Response {
     Status(Box<ClusterStatus>),
     Checkpoints(Page<RecordedCheckpoint>),
     Objects(Page<(ObjectId, u32)>),
+    Storage(Option<StorageMark>),
 }
 
 /// Part of a listing.

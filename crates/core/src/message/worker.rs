@@ -63,6 +63,8 @@ pub enum Report {
     FetchFailed { file: FileRef, why: String },
     /// Some of the objects in durable storage, after a [`Command::ListObjects`].
     Objects(Vec<ObjectId>),
+    /// The worker was started with durable storage that is not the cluster's.
+    WrongStorage { why: String },
 }
 
 /// The first report of a session.

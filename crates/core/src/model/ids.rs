@@ -33,6 +33,10 @@ number_id! {
     ClusterId(u64)
 }
 number_id! {
+    /// Drawn at random, and left in durable storage to tell it from any other.
+    StorageMark(u64)
+}
+number_id! {
     /// One leader's time in office: its Raft term.
     Epoch(u64)
 }

@@ -16,7 +16,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use file::{Checkpoint, Compression, Content, FileRef, Peer, Source};
 pub use ids::{
     AttemptId, ClusterId, Epoch, FileId, Incarnation, JobId, ObjectId, RequestToken, Seed, StageId,
-    TaskId,
+    StorageMark, TaskId,
 };
 pub use job::{InputSource, InputSpec, JobSpec, Keep, Mapping, Naming, RecipeRef, StageSpec};
 pub use path::{FilePath, PROGRAMS_BUCKET, RUNTIME_BUCKET};

@@ -82,6 +82,16 @@ impl Link {
         self.watch(ANSWER_MAX, request).await
     }
 
+    pub(super) async fn exists(&self, key: &Path) -> Result<bool, Cause> {
+        self.ask(async {
+            match self.store.head(key).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(false),
+                found => found.map(|_| true),
+            }
+        })
+        .await
+    }
+
     /// Waits for a request that writes `length` bytes.
     pub(super) async fn send<T>(
         &self,

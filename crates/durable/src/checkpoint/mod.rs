@@ -3,6 +3,7 @@
 mod compression;
 mod format;
 mod link;
+mod mark;
 mod object;
 mod pack;
 mod reader;

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use object_store::{
-    MultipartId, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
+    MultipartId, ObjectStore, PutMode, PutPayload,
     multipart::{MultipartStore, PartId},
     path::Path,
 };
@@ -100,13 +100,7 @@ impl ObjectWriter {
     async fn begin_upload(&self) -> Result<MultipartId, Cause> {
         // Ids are never reused, so this only guards against a caller's mistake. It has to ask
         // first, because object_store cannot make the completion of an upload conditional.
-        let exists = async {
-            match self.link.store.head(&self.key).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(false),
-                found => found.map(|_| true),
-            }
-        };
-        if self.link.ask(exists).await? {
+        if self.link.exists(&self.key).await? {
             return Err("it exists already, and no object is rewritten".into());
         }
         self.link.ask(self.link.store.create_multipart(&self.key)).await

@@ -156,7 +156,7 @@ impl Landing {
         worker: &Worker,
         checkpoint: Checkpoint,
     ) -> Result<Arc<ChunkDigests>, Failure> {
-        let reader = worker.checkpoints()?.1.open(checkpoint, self.file.content).await?;
+        let reader = worker.storage()?.checkpoints.open(checkpoint, self.file.content).await?;
         let mut chunks = reader.read_chunks(self.chunks_left());
         while let Some(chunk) = chunks.next().await {
             self.append(&chunk?)?;

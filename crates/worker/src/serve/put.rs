@@ -25,18 +25,21 @@ impl Server {
             ErrorKind::TryAgain.because(format!("the upload of file {id} broke off: {error}"))
         };
         let _place = self.stream_place().await?;
-        let (cluster, checkpoints) = self.worker.checkpoints()?;
-        let mut writer = checkpoints.stream(object, Compression::WhenItPays);
-        let mut draft = keep.then(|| Draft::create(&self.worker.tmpfs).ok()).flatten();
-        while let Some(piece) = within_deadline(caller.next_piece()).await.map_err(broken)? {
-            draft = draft.and_then(|draft| self.append_if_easy(draft, &piece));
-            writer.write(piece).await?;
-        }
-        let declared = within_deadline(read_frame(&mut caller.0, REQUEST_BYTES_MAX));
-        let content = declared.await.map_err(broken)?;
-        let (checkpoint, digests) = writer.finish(content).await?;
+        let storage = self.worker.storage()?;
+        let receive = async {
+            let mut writer = storage.checkpoints.stream(object, Compression::WhenItPays);
+            let mut draft = keep.then(|| Draft::create(&self.worker.tmpfs).ok()).flatten();
+            while let Some(piece) = within_deadline(caller.next_piece()).await.map_err(broken)? {
+                draft = draft.and_then(|draft| self.append_if_easy(draft, &piece));
+                writer.write(piece).await?;
+            }
+            let declared = within_deadline(read_frame(&mut caller.0, REQUEST_BYTES_MAX));
+            let content = declared.await.map_err(broken)?;
+            Ok((draft, content, writer.finish(content).await?))
+        };
+        let (draft, content, (checkpoint, digests)) = storage.write(&self.worker, receive).await?;
         if let Some(copy) = draft.and_then(|draft| draft.seal(Arc::new(digests)).ok()) {
-            self.worker.holdings.keep(cluster, FileRef { id, content }, &copy);
+            self.worker.holdings.keep(storage.cluster, FileRef { id, content }, &copy);
         }
         Ok(DataReply::Stored(content, checkpoint))
     }

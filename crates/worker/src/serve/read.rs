@@ -76,7 +76,7 @@ impl Server {
     ) -> io::Result<()> {
         let open = async {
             let place = self.stream_place().await?;
-            let (_, checkpoints) = self.worker.checkpoints()?;
+            let checkpoints = self.worker.storage()?.checkpoints.clone();
             Ok((place, checkpoints.open(checkpoint, file.content).await?))
         };
         let (_place, reader) = match open.await {

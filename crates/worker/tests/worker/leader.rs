@@ -74,8 +74,13 @@ impl Coordinator for Service {
     type SessionStream = BoxStream<'static, Result<Commands, Status>>;
 
     async fn call(&self, call: tonic::Request<Request>) -> Result<tonic::Response<Answer>, Status> {
-        let Request::Open { path, .. } = call.into_inner() else {
-            return Err(Status::unimplemented("only opening is scripted"));
+        let path = match call.into_inner() {
+            Request::Open { path, .. } => path,
+            Request::ShowStorage => return Ok(Ok(Response::Storage(None)).into()),
+            Request::ClaimStorage { mark, .. } => {
+                return Ok(Ok(Response::Storage(Some(mark))).into());
+            }
+            _ => return Err(Status::unimplemented("it is not scripted")),
         };
         let source = self.files.lock().get(&path).cloned();
         let located = source.map(|source| Response::Located(Located { source, relay: None }));

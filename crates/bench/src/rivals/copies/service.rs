@@ -42,8 +42,14 @@ impl Coordinator for Service {
     type SessionStream = BoxStream<'static, Result<Commands, Status>>;
 
     async fn call(&self, call: tonic::Request<Request>) -> Result<tonic::Response<Answer>, Status> {
-        let Request::Open { path, .. } = call.into_inner() else {
-            return Ok(Err(ErrorKind::Failed.because("a rival only opens files")).into());
+        let path = match call.into_inner() {
+            Request::Open { path, .. } => path,
+            // The launcher gave every worker the same storage, so any worker's mark will do.
+            Request::ShowStorage => return Ok(Ok(Response::Storage(None)).into()),
+            Request::ClaimStorage { mark, .. } => {
+                return Ok(Ok(Response::Storage(Some(mark))).into());
+            }
+            _ => return Ok(Err(ErrorKind::Failed.because("a rival only opens files")).into()),
         };
         let located = self.0.lock().locate(&path).map(Response::Located);
         Ok(located.ok_or_else(|| ErrorKind::NotFound.because(format!("no {path}"))).into())
