@@ -21,6 +21,7 @@ mod rivals;
 mod sandbox;
 mod scale;
 mod setup;
+mod tail;
 mod usage;
 mod workload;
 
@@ -35,6 +36,8 @@ enum Command {
     Pipelines(pipelines::Arguments),
     /// The main job losing a rack: regrow against memory copies, write-through and Ray
     Rivals(rivals::Arguments),
+    /// The slowest 1% of jobs, as they arrive unevenly and a rack is killed at the peak
+    Tail(tail::Arguments),
     /// What the sandbox costs, against the same programs run natively
     Sandbox(sandbox::Arguments),
     /// Lose racks, and all workers, under the main job's load, and audit the budget and the reruns
@@ -57,6 +60,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Pipelines(arguments) => machine::until_interrupted(pipelines::run(arguments)),
         Command::Rivals(arguments) => machine::until_interrupted(rivals::run(arguments)),
+        Command::Tail(arguments) => machine::until_interrupted(tail::run(arguments)),
         Command::Sandbox(arguments) => sandbox::run(&arguments),
         Command::Recovery(arguments) => machine::until_interrupted(recovery::run(arguments)),
         Command::Pressure(arguments) => machine::until_interrupted(pressure::run(arguments)),

@@ -1,9 +1,6 @@
 //! What any runner reports of a run, and how one run is checked against another.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use regrow_core::{ByteCount, ContentHash};
 use serde::{Deserialize, Serialize};
@@ -47,28 +44,43 @@ pub(crate) struct Verdict {
 
 impl Outcome {
     pub(crate) fn check(&self, workload: &Workload, reference: &Self) -> Verdict {
-        let mut wrong_outputs = 0;
-        let mut wrong_jobs = BTreeSet::new();
-        for (index, stage) in workload.stages().filter(|(_, stage)| stage.kept) {
-            let succeeded = self.job_times[index.job].is_some();
-            for path in (0..stage.tasks()).map(|task| index.path(task)) {
-                let wrong = match self.outputs.get(&path) {
-                    Some(output) => reference.outputs.get(&path) != Some(output),
-                    None => succeeded,
-                };
-                wrong_outputs += usize::from(wrong);
-                if wrong && succeeded {
-                    wrong_jobs.insert(index.job);
-                }
-            }
-        }
-        let succeeded = self.job_times.iter().flatten().count();
-        let verified = (succeeded - wrong_jobs.len()) as f64;
+        let verified = self.verified_job_times(workload, reference).iter().flatten().count();
         Verdict {
-            failed_jobs: self.job_times.len() - succeeded,
-            wrong_outputs,
-            jobs_per_hour: verified * 3600.0 / self.elapsed.as_secs_f64(),
+            failed_jobs: self.job_times.iter().filter(|time| time.is_none()).count(),
+            wrong_outputs: self.jobs_of_wrong_outputs(workload, reference).len(),
+            jobs_per_hour: verified as f64 * 3600.0 / self.elapsed.as_secs_f64(),
         }
+    }
+
+    /// As `job_times`, but a job with a wrong output has no time either.
+    pub(crate) fn verified_job_times(
+        &self,
+        workload: &Workload,
+        reference: &Self,
+    ) -> Vec<Option<Duration>> {
+        let mut times = self.job_times.clone();
+        self.jobs_of_wrong_outputs(workload, reference).iter().for_each(|&job| times[job] = None);
+        times
+    }
+
+    /// A job is there once for each.
+    fn jobs_of_wrong_outputs(&self, workload: &Workload, reference: &Self) -> Vec<usize> {
+        let mut jobs = Vec::new();
+        for (index, stage) in workload.stages().filter(|(_, stage)| stage.kept) {
+            let is_wrong = |path: &String| match self.outputs.get(path) {
+                Some(output) => reference.outputs.get(path) != Some(output),
+                None => self.job_times[index.job].is_some(),
+            };
+            let paths = (0..stage.tasks()).map(|task| index.path(task));
+            jobs.extend(paths.filter(is_wrong).map(|_| index.job));
+        }
+        jobs
+    }
+
+    /// What is left of a rate of jobs if the clock also runs while the kept outputs are read back.
+    /// A store may put off work until then: regrow regrows a lost output only when it is asked for.
+    pub(crate) fn with_read_back(&self, jobs_per_hour: f64, read_back_time: Duration) -> f64 {
+        jobs_per_hour * self.elapsed.div_duration_f64(self.elapsed + read_back_time)
     }
 
     /// The time by which this share of the jobs had succeeded, if that many ever did.

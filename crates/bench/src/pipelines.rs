@@ -55,12 +55,12 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let setup = Setup::measure(workload, slots, flags.deadline).await?;
     setup.print_workload()?;
     let Setup { plan, reference, options, .. } = &setup;
-    let mut results = Results::new(&plan.workload, Run::NoStore.title(), reference.outcome.clone());
+    let mut results = Results::new(&plan.workload, Run::NoStore.title(), reference);
 
     if arguments.wants(Run::SystemTmpfs) {
         report::announce(Run::SystemTmpfs.title());
         let run = no_store::run(plan, Medium::SystemTmpfs).await?;
-        results.add(Run::SystemTmpfs.title(), run.outcome);
+        results.add_no_store(Run::SystemTmpfs.title(), &run);
     }
     let mut half_time = HalfTime::HalfOfTasksSaved;
     if arguments.wants(Run::Regrow) {
@@ -76,17 +76,20 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         let run = cluster::run(plan, options, Fault::LoseFullestRack(half_time), keep).await?;
         results.add_cluster(Run::RackLoss.title(), run);
     }
-    conclude(&results, flags.seed)
+    conclude(&results, flags.seed, slots)
 }
 
 /// Prints the tables and the line of JSON, in which a run that was not made gives `null`.
-fn conclude(results: &Results, seed: u64) -> Result<()> {
+fn conclude(results: &Results, seed: u64, slots: usize) -> Result<()> {
     results.print();
     let rate = |run: Run| results.jobs_per_hour(run.title());
     let share = |run, of| Some(rate(run)? / rate(of)?);
+    let rate_read_back = |run: Run| results.jobs_per_hour_read_back(run.title());
+    let share_read_back = |run, of| Some(rate_read_back(run)? / rate_read_back(of)?);
     let (wrong_outputs, failed_jobs) = (results.wrong_outputs(), results.failed_jobs());
     let line = serde_json::json!({
         "seed": seed,
+        "slots": slots,
         "jobs_per_hour": rate(Run::Regrow),
         "jobs_per_hour_rack_loss": rate(Run::RackLoss),
         "jobs_per_hour_no_store": rate(Run::NoStore),
@@ -94,6 +97,11 @@ fn conclude(results: &Results, seed: u64) -> Result<()> {
         "share": share(Run::Regrow, Run::NoStore),
         "share_rack_loss": share(Run::RackLoss, Run::NoStore),
         "share_of_system_tmpfs": share(Run::Regrow, Run::SystemTmpfs),
+        "with_read_back": {
+            "share": share_read_back(Run::Regrow, Run::NoStore),
+            "share_rack_loss": share_read_back(Run::RackLoss, Run::NoStore),
+            "share_of_system_tmpfs": share_read_back(Run::Regrow, Run::SystemTmpfs),
+        },
         "wrong_outputs": wrong_outputs,
         "failed_jobs": failed_jobs,
     });

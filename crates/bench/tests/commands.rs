@@ -47,6 +47,7 @@ fn pipelines_survives_a_rack_and_ends_with_a_line_of_json() {
     let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
     assert!(line["wrong_outputs"] == 0 && line["failed_jobs"] == 0, "{stdout}");
     assert!(line["share_rack_loss"].is_f64() && line["share"].is_null(), "{stdout}");
+    assert!(line["with_read_back"]["share_rack_loss"].is_f64(), "{stdout}");
 }
 
 #[test]
@@ -59,6 +60,19 @@ fn rivals_that_copy_give_the_right_outputs_through_a_rack_loss() {
     for rival in ["two_copies", "three_copies", "write_through"] {
         assert!(line["jobs_per_hour"][rival].as_u64() > Some(0), "{stdout}");
     }
+}
+
+#[test]
+fn tail_survives_a_rack_and_the_leader_and_its_saved_episodes_give_the_same_figures() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let file = file.path().display();
+    let small = "tail --slots 4 --jobs 2 --task-size 128KiB --episodes 1";
+    let stdout = stdout_of(&format!("{small} --save {file}")).unwrap();
+    let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert!(line["wrong_outputs"] == 0 && line["failed_jobs"] == 0, "{stdout}");
+    assert!(line["jobs"] == 2 && line["p99_over_no_fault_leader_too"].is_f64(), "{stdout}");
+    let merged = stdout_of(&format!("tail --merge {file}")).unwrap();
+    assert_eq!(merged.lines().last(), stdout.lines().last());
 }
 
 #[test]

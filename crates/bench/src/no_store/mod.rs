@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncWriteExt, process::Command};
 
 pub(crate) use graph::Graph;
+pub(crate) use slots::read_back;
 
 use crate::{
     machine::Scratch,
@@ -48,6 +49,7 @@ pub(crate) struct Run {
     pub(crate) outcome: Outcome,
     /// Every task, with those of a stage together.
     pub(crate) tasks: Vec<TaskRecord>,
+    pub(crate) read_back_time: Duration,
 }
 
 /// A task as it ran. Its times are since the clock started.

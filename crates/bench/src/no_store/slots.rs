@@ -80,8 +80,10 @@ pub(super) fn run(plan: &Plan) -> Result<Run> {
         job_times[task.stage.job] = job_times[task.stage.job].max(Some(task.end));
     }
     let elapsed = job_times.iter().flatten().max().copied().unwrap_or_default();
-    let outputs = read_back(&plan.workload.kept_paths(), plan.slots)?;
-    Ok(Run { outcome: Outcome { elapsed, cpu, job_times, outputs }, tasks })
+    let reading_starts = Instant::now();
+    let outputs = read_back(&plan.workload.kept_paths(), plan.slots, |it| format!(".{it}").into())?;
+    let read_back_time = reading_starts.elapsed();
+    Ok(Run { outcome: Outcome { elapsed, cpu, job_times, outputs }, tasks, read_back_time })
 }
 
 impl Progress {
@@ -158,9 +160,14 @@ impl Slots<'_> {
     }
 }
 
-fn read_back(paths: &[String], threads: usize) -> Result<BTreeMap<String, Fingerprint>> {
+/// Reads kept outputs from the local files that `place` names.
+pub(crate) fn read_back(
+    paths: &[String],
+    threads: usize,
+    place: impl Fn(&str) -> PathBuf + Sync,
+) -> Result<BTreeMap<String, Fingerprint>> {
     let read = |path: &String| {
-        let bytes = fs::read(format!(".{path}")).with_context(|| format!("cannot read {path}"))?;
+        let bytes = fs::read(place(path)).with_context(|| format!("cannot read {path}"))?;
         Ok((path.clone(), Fingerprint::of(&bytes)))
     };
     thread::scope(|scope| {

@@ -15,6 +15,11 @@ pub(crate) fn announce(run: &str) {
     eprintln!("running: {run}");
 }
 
+/// For a line of JSON, which has to be short.
+pub(crate) fn rounded(figure: f64) -> f64 {
+    (figure * 1000.0).round() / 1000.0
+}
+
 /// Prints a table whose first column is names, and whose others are aligned as `figures` says.
 pub(crate) fn print_table(header: &[&str], rows: Vec<Vec<String>>, figures: CellAlignment) {
     let mut table = Table::new();

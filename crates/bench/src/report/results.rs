@@ -7,6 +7,7 @@ use regrow_core::Totals;
 
 use crate::{
     cluster::{self, Observed},
+    no_store,
     outcome::{Outcome, Verdict},
     workload::Workload,
 };
@@ -22,29 +23,44 @@ struct Checked {
     title: &'static str,
     outcome: Outcome,
     verdict: Verdict,
+    jobs_per_hour_read_back: f64,
 }
 
 impl<'a> Results<'a> {
-    pub(crate) fn new(workload: &'a Workload, title: &'static str, reference: Outcome) -> Self {
+    pub(crate) fn new(
+        workload: &'a Workload,
+        title: &'static str,
+        reference: &no_store::Run,
+    ) -> Self {
         let mut results = Self { workload, runs: Vec::new(), clusters: Vec::new() };
-        results.add(title, reference);
+        results.add_no_store(title, reference);
         results
     }
 
-    pub(crate) fn add(&mut self, title: &'static str, outcome: Outcome) {
+    fn add(&mut self, title: &'static str, outcome: Outcome, read_back_time: Duration) {
         let reference = self.runs.first().map_or(&outcome, |first| &first.outcome);
         let verdict = outcome.check(self.workload, reference);
         eprintln!("{title}: {:.1?}", outcome.elapsed);
-        self.runs.push(Checked { title, outcome, verdict });
+        let jobs_per_hour_read_back = outcome.with_read_back(verdict.jobs_per_hour, read_back_time);
+        self.runs.push(Checked { title, outcome, verdict, jobs_per_hour_read_back });
+    }
+
+    pub(crate) fn add_no_store(&mut self, title: &'static str, run: &no_store::Run) {
+        self.add(title, run.outcome.clone(), run.read_back_time);
     }
 
     pub(crate) fn add_cluster(&mut self, title: &'static str, run: cluster::Run) {
-        self.add(title, run.outcome);
+        self.add(title, run.outcome, run.observed.read_back_time);
         self.clusters.push((title, run.observed));
     }
 
     pub(crate) fn jobs_per_hour(&self, title: &str) -> Option<f64> {
         self.runs.iter().find(|run| run.title == title).map(|run| run.verdict.jobs_per_hour)
+    }
+
+    /// With the reading back of every kept output on the clock.
+    pub(crate) fn jobs_per_hour_read_back(&self, title: &str) -> Option<f64> {
+        self.runs.iter().find(|run| run.title == title).map(|run| run.jobs_per_hour_read_back)
     }
 
     /// Over all runs.
@@ -66,25 +82,31 @@ impl<'a> Results<'a> {
             "time",
             "jobs an hour",
             "share",
+            "with read-back",
             "job p50",
             "job p99",
             "CPU % user / system / idle",
             "wrong",
             "failed",
         ];
-        let rows = self.runs.iter().map(|Checked { title, outcome, verdict }| {
-            vec![
-                title.to_string(),
-                seconds(Some(outcome.elapsed)),
-                format!("{:.0}", verdict.jobs_per_hour),
-                format!("{:.3}", verdict.jobs_per_hour / self.runs[0].verdict.jobs_per_hour),
-                seconds(outcome.job_time_percentile(0.5)),
-                seconds(outcome.job_time_percentile(0.99)),
-                outcome.cpu.to_string(),
-                verdict.wrong_outputs.to_string(),
-                verdict.failed_jobs.to_string(),
-            ]
-        });
+        let rows =
+            self.runs.iter().map(|Checked { title, outcome, verdict, jobs_per_hour_read_back }| {
+                vec![
+                    title.to_string(),
+                    seconds(Some(outcome.elapsed)),
+                    format!("{:.0}", verdict.jobs_per_hour),
+                    format!("{:.3}", verdict.jobs_per_hour / self.runs[0].verdict.jobs_per_hour),
+                    format!(
+                        "{:.3}",
+                        jobs_per_hour_read_back / self.runs[0].jobs_per_hour_read_back
+                    ),
+                    seconds(outcome.job_time_percentile(0.5)),
+                    seconds(outcome.job_time_percentile(0.99)),
+                    outcome.cpu.to_string(),
+                    verdict.wrong_outputs.to_string(),
+                    verdict.failed_jobs.to_string(),
+                ]
+            });
         super::print_table(&header, rows.collect(), CellAlignment::Right);
     }
 

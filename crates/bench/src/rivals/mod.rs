@@ -8,13 +8,15 @@ mod copies;
 mod ray;
 mod report;
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use regrow::local::Options;
 
 use self::{copies::Protection, report::Standings};
 use crate::{
-    cluster::{self, Fault, HalfTime},
+    cluster::{self, Fault, HalfTime, Observed},
     outcome::Outcome,
     setup::{Flags, Setup},
     usage::Usage,
@@ -48,7 +50,8 @@ enum Contender {
 struct Run {
     outcome: Outcome,
     usage: Usage,
-    /// Shows whether a rival was held back by what it must be: the slots, or else the link.
+    read_back_time: Duration,
+    /// Shows whether it was held back by what it must be: the slots, or else the link.
     limits: Option<String>,
 }
 
@@ -61,7 +64,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     setup.print_workload()?;
     let Setup { plan, reference, options, .. } = &setup;
 
-    let mut standings = Standings::new(&plan.workload, reference.outcome.clone());
+    let mut standings = Standings::new(&plan.workload, reference);
     for &contender in Contender::value_variants() {
         if arguments.only.is_empty() || arguments.only.contains(&contender) {
             crate::report::announce(contender.key());
@@ -103,7 +106,13 @@ impl Contender {
                 let fault = Fault::LoseFullestRack(HalfTime::HalfOfTasksSaved);
                 let run =
                     cluster::run(plan, options, fault, flags.folder_to_keep(self.key())).await?;
-                Ok(Run { outcome: run.outcome, usage: run.observed.usage, limits: None })
+                let Observed { totals, usage, read_back_time, tasks_rebuilt_afterwards, .. } =
+                    run.observed;
+                let limits = format!(
+                    "{} tasks held at the gate, {} rebuilt, and {tasks_rebuilt_afterwards} on read-back",
+                    totals.tasks_held, totals.tasks_rebuilt,
+                );
+                Ok(Run { outcome: run.outcome, usage, read_back_time, limits: Some(limits) })
             }
             Self::TwoCopies => copies::run(plan, options, Protection::Copies(2)).await,
             Self::ThreeCopies => copies::run(plan, options, Protection::Copies(3)).await,

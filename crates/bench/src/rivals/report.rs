@@ -7,14 +7,11 @@ use regrow_core::ByteCount;
 use serde_json::{Map, Value, json};
 
 use super::{Contender, Run};
-use crate::{
-    outcome::{Outcome, Verdict},
-    workload::Workload,
-};
+use crate::{no_store, outcome::Verdict, report::rounded, workload::Workload};
 
 pub(super) struct Standings<'a> {
     workload: &'a Workload,
-    reference: Outcome,
+    reference: &'a no_store::Run,
     rows: Vec<Row>,
     /// Contenders whose runs broke off. The others' figures are still worth printing.
     broken: Vec<String>,
@@ -28,25 +25,40 @@ struct Row {
     verdict: Verdict,
 }
 
+impl Row {
+    fn rate(&self) -> f64 {
+        self.verdict.jobs_per_hour
+    }
+
+    fn rate_read_back(&self) -> f64 {
+        self.run.outcome.with_read_back(self.rate(), self.run.read_back_time)
+    }
+}
+
 impl<'a> Standings<'a> {
-    pub(super) fn new(workload: &'a Workload, reference: Outcome) -> Self {
+    pub(super) fn new(workload: &'a Workload, reference: &'a no_store::Run) -> Self {
         Self { workload, reference, rows: Vec::new(), broken: Vec::new() }
     }
 
     pub(super) fn add(&mut self, contender: Contender, part: &Workload, run: Result<Run>) {
         let mut run = match run {
             Ok(run) => run,
-            Err(error) => return self.broken.push(format!("{}: {error:#}", contender.key())),
+            Err(error) => {
+                eprintln!("{} broke off: {error:#}", contender.key());
+                return self.broken.push(format!("{}: {error:#}", contender.key()));
+            }
         };
-        eprintln!("{}: {:.1?}", contender.key(), run.outcome.elapsed);
         let bytes =
             |of: &Workload| of.stages().map(|(_, it)| it.size()).sum::<ByteCount>().0 as f64;
         let share_of_bytes = bytes(part) / bytes(self.workload);
         let share_of_jobs = part.jobs.len() as f64 / self.workload.jobs.len() as f64;
-        let mut verdict = run.outcome.check(part, &self.reference);
+        let mut verdict = run.outcome.check(part, &self.reference.outcome);
         verdict.jobs_per_hour *= share_of_bytes / share_of_jobs;
         run.usage.network = run.usage.network.scaled(1.0 / share_of_bytes);
-        self.rows.push(Row { contender, run, verdict });
+        let row = Row { contender, run, verdict };
+        // All the runs take a quarter of an hour, and one that is cut off should leave its figures.
+        self.print_rows(std::slice::from_ref(&row));
+        self.rows.push(row);
     }
 
     fn row(&self, contender: Contender) -> Option<&Row> {
@@ -54,7 +66,11 @@ impl<'a> Standings<'a> {
     }
 
     fn no_store_rate(&self) -> f64 {
-        self.reference.check(self.workload, &self.reference).jobs_per_hour
+        self.reference.outcome.check(self.workload, &self.reference.outcome).jobs_per_hour
+    }
+
+    fn no_store_rate_read_back(&self) -> f64 {
+        self.reference.outcome.with_read_back(self.no_store_rate(), self.reference.read_back_time)
     }
 
     /// Prints the table and the line of JSON, in which a run that was not made gives `null`.
@@ -63,9 +79,13 @@ impl<'a> Standings<'a> {
         println!(
             "\n{workers} workers of {memory} in {racks} racks, one lost; durable {durable_rate}; \
              no store {:.1?}",
-            self.reference.elapsed
+            self.reference.outcome.elapsed
         );
-        self.print_table();
+        self.print_rows(&self.rows);
+        println!("+read is the share with the reading back of every kept output on the clock");
+        if self.row(Contender::WriteThrough).is_some() {
+            println!("write_through's jobs/h and net GB are scaled to all jobs by bytes written");
+        }
         let count = |count: fn(&Verdict) -> usize| -> usize {
             self.rows.iter().map(|row| count(&row.verdict)).sum()
         };
@@ -73,6 +93,7 @@ impl<'a> Standings<'a> {
             (count(|it| it.wrong_outputs), count(|it| it.failed_jobs));
         let mut line = self.figures();
         line.insert("seed".to_owned(), seed.into());
+        line.insert("slots".to_owned(), (*workers).into());
         line.insert("wrong_outputs".to_owned(), wrong_outputs.into());
         line.insert("failed_jobs".to_owned(), failed_jobs.into());
         println!("{}", Value::from(line));
@@ -81,32 +102,32 @@ impl<'a> Standings<'a> {
         Ok(())
     }
 
-    /// Narrow, so that it and the JSON fit in a short tail of the output.
-    fn print_table(&self) {
-        let print = |name: &str, cells: [String; 7], cpu: &str| {
-            println!("{name:<13}{}  {cpu}", cells.map(|cell| format!("{cell:>9}")).concat());
+    /// Narrow, so that they and the JSON fit in a short tail of the output.
+    fn print_rows(&self, rows: &[Row]) {
+        let print = |name: &str, cells: [String; 8], cpu: &str| {
+            println!("{name:<13}{}  {cpu}", cells.map(|cell| format!("{cell:>8}")).concat());
         };
-        let header = ["jobs", "seconds", "jobs/h", "share", "peak GB", "mean GB", "net GB"];
+        let header =
+            ["jobs", "seconds", "jobs/h", "share", "+read", "peak GB", "mean GB", "net GB"];
         print("", header.map(String::from), "CPU % user / system / idle");
         let gigabytes = |bytes: ByteCount| format!("{:.1}", bytes.0 as f64 / 1e9);
-        for Row { contender, run: Run { outcome, usage, .. }, verdict } in &self.rows {
+        for row in rows {
+            let Run { outcome, usage, .. } = &row.run;
             let jobs = outcome.job_times.len();
             let cells = [
-                format!("{}/{jobs}", jobs - verdict.failed_jobs),
+                format!("{}/{jobs}", jobs - row.verdict.failed_jobs),
                 format!("{:.1}", outcome.elapsed.as_secs_f64()),
-                format!("{:.0}", verdict.jobs_per_hour),
-                format!("{:.3}", verdict.jobs_per_hour / self.no_store_rate()),
+                format!("{:.0}", row.rate()),
+                format!("{:.3}", row.rate() / self.no_store_rate()),
+                format!("{:.3}", row.rate_read_back() / self.no_store_rate_read_back()),
                 gigabytes(usage.memory_peak),
                 gigabytes(usage.memory_mean),
                 gigabytes(usage.network),
             ];
-            print(contender.key(), cells, &outcome.cpu.to_string());
+            print(row.contender.key(), cells, &outcome.cpu.to_string());
         }
-        for Row { contender, run, .. } in &self.rows {
+        for Row { contender, run, .. } in rows {
             run.limits.iter().for_each(|limits| println!("{}: {limits}", contender.key()));
-        }
-        if self.row(Contender::WriteThrough).is_some() {
-            println!("write_through's jobs/h and net GB are scaled to all jobs by bytes written");
         }
     }
 
@@ -115,21 +136,21 @@ impl<'a> Standings<'a> {
             let contenders = Contender::value_variants().iter();
             contenders.map(|&it| (it.key(), json!(self.row(it).map(figure)))).collect()
         };
-        let mut figures = Map::from_iter(
-            [
-                ("jobs_per_hour", each(|row| row.verdict.jobs_per_hour.round() as u64)),
-                ("jobs_per_hour_no_store", json!(self.no_store_rate().round())),
-                ("memory_bytes", each(|row| row.run.usage.memory_peak.0)),
-                ("network_bytes", each(|row| row.run.usage.network.0)),
-            ]
-            .map(|(key, figure)| (key.to_owned(), figure)),
-        );
-        let rate = |contender| Some(self.row(contender)?.verdict.jobs_per_hour);
-        for &rival in Contender::value_variants().iter().filter(|&&it| it != Contender::Regrow) {
-            let over = rate(Contender::Regrow).zip(rate(rival)).map(|(ours, theirs)| ours / theirs);
-            let over = over.map(|over| (over * 1000.0).round() / 1000.0);
-            figures.insert(format!("over_{}", rival.key()), json!(over));
-        }
-        figures
+        let figures = [
+            ("jobs_per_hour", each(|row| row.rate().round() as u64)),
+            ("jobs_per_hour_no_store", json!(self.no_store_rate().round())),
+            ("memory_bytes", each(|row| row.run.usage.memory_peak.0)),
+            ("network_bytes", each(|row| row.run.usage.network.0)),
+            ("with_read_back", self.over_rivals(Row::rate_read_back).collect()),
+        ];
+        let figures = figures.into_iter().map(|(key, figure)| (key.to_owned(), figure));
+        figures.chain(self.over_rivals(Row::rate)).collect()
+    }
+
+    fn over_rivals(&self, rate: fn(&Row) -> f64) -> impl Iterator<Item = (String, Value)> {
+        let over =
+            move |rival| Some(rounded(rate(self.row(Contender::Regrow)?) / rate(self.row(rival)?)));
+        let rivals = Contender::value_variants().iter().filter(|&&it| it != Contender::Regrow);
+        rivals.map(move |&rival| (format!("over_{}", rival.key()), json!(over(rival))))
     }
 }

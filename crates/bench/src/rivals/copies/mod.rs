@@ -76,8 +76,10 @@ pub(super) async fn run(plan: &Plan, options: &Options, protection: Protection) 
         leader.lock().run_time.div_duration_f64(elapsed),
         ByteRate::of(written, elapsed),
     );
+    let reading_starts = Instant::now();
     let outputs = testbed.read_back(plan).await;
-    Ok(Run { outcome: Outcome { elapsed, cpu, job_times, outputs }, usage, limits: Some(limits) })
+    let outcome = Outcome { elapsed, cpu, job_times, outputs };
+    Ok(Run { outcome, usage, read_back_time: reading_starts.elapsed(), limits: Some(limits) })
 }
 
 /// A leader that knows where the cluster has put the program and the stored files.

@@ -8,7 +8,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Stdio,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -23,7 +23,7 @@ use tokio::{
 use super::Run;
 use crate::{
     machine::{CpuTime, Scratch},
-    no_store::Graph,
+    no_store::{self, Graph},
     outcome::{Fingerprint, Outcome},
     usage::Meter,
     workload::{Plan, operator_program},
@@ -71,9 +71,10 @@ pub(super) async fn run(plan: &Plan, options: &Options) -> Result<Run> {
     let times: Vec<Option<f64>> = serde_json::from_str(&times)?;
     let job_times: Vec<_> = times.iter().map(|time| time.map(Duration::from_secs_f64)).collect();
     let elapsed = job_times.iter().map(|time| time.unwrap_or(plan.deadline)).max();
-    let outputs = read_back(plan, scratch.path(), &job_times);
+    let reading_starts = Instant::now();
+    let outputs = read_back(plan, scratch.path(), &job_times)?;
     let outcome = Outcome { elapsed: elapsed.unwrap_or_default(), cpu, job_times, outputs };
-    Ok(Run { outcome, usage, limits: None })
+    Ok(Run { outcome, usage, read_back_time: reading_starts.elapsed(), limits: None })
 }
 
 fn result_path(folder: &Path, path: &str) -> PathBuf {
@@ -121,12 +122,8 @@ fn read_back(
     plan: &Plan,
     folder: &Path,
     job_times: &[Option<Duration>],
-) -> BTreeMap<String, Fingerprint> {
+) -> Result<BTreeMap<String, Fingerprint>> {
     let kept = plan.workload.stages().filter(|(at, it)| it.kept && job_times[at.job].is_some());
     let paths = kept.flat_map(|(index, stage)| (0..stage.tasks()).map(move |it| index.path(it)));
-    let read = |path: String| {
-        let bytes = fs::read(result_path(folder, &path)).ok()?;
-        Some((path, Fingerprint::of(&bytes)))
-    };
-    paths.filter_map(read).collect()
+    no_store::read_back(&paths.collect::<Vec<_>>(), plan.slots, |path| result_path(folder, path))
 }
