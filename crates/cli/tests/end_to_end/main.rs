@@ -10,6 +10,7 @@ mod check;
 mod corpus;
 mod failures;
 mod files;
+mod full_disk;
 mod harness;
 mod interface;
 mod isolation;
