@@ -86,29 +86,45 @@ pub(crate) enum Verdict {
     Ignored,
 }
 
-/// The writes of one or more batches, applied together or not at all.
+/// The writes of one or more batches, or a part of them. They are applied together or not at all.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Proposal {
     pub(crate) stamp: Stamp,
     /// Encoded once, by [`encode_writes`], so that logging and sending only copy them.
     pub(crate) writes: Bytes,
+    /// If not, the next proposal continues these bytes.
+    pub(crate) is_last_part: bool,
+}
+
+impl Proposal {
+    /// An entry is sent and fsynced whole, so a larger one would hold up all behind it, or fit in
+    /// no message at all. The core may write any amount in one batch.
+    pub(crate) const BYTES_MAX: usize = 4 << 20;
+
+    /// The proposals that carry `writes`, numbered on from `stamp`, which becomes that of the last.
+    pub(crate) fn split(writes: Vec<u8>, stamp: &mut Stamp) -> Vec<Self> {
+        let (mut rest, mut parts) = (Bytes::from(writes), Vec::new());
+        while !rest.is_empty() {
+            stamp.number += 1;
+            let writes = rest.split_to(rest.len().min(Self::BYTES_MAX));
+            parts.push(Self { stamp: *stamp, writes, is_last_part: rest.is_empty() });
+        }
+        parts
+    }
 }
 
 /// A key, and its new value if it has one.
 pub(crate) type RawWrite<'a> = (&'a [u8], Option<&'a [u8]>);
 
-impl Proposal {
-    pub(crate) fn decode_writes(&self) -> impl Iterator<Item = io::Result<RawWrite<'_>>> {
-        let mut rest = &self.writes[..];
-        std::iter::from_fn(move || {
-            let bytes = std::mem::take(&mut rest);
-            (!bytes.is_empty()).then(|| {
-                let write;
-                (write, rest) = postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
-                Ok(write)
-            })
+pub(crate) fn decode_writes(mut rest: &[u8]) -> impl Iterator<Item = io::Result<RawWrite<'_>>> {
+    std::iter::from_fn(move || {
+        let bytes = std::mem::take(&mut rest);
+        (!bytes.is_empty()).then(|| {
+            let write;
+            (write, rest) = postcard::take_from_bytes(bytes).map_err(io::Error::other)?;
+            Ok(write)
         })
-    }
+    })
 }
 
 impl fmt::Display for Proposal {

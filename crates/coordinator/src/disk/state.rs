@@ -24,13 +24,15 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
 
 use super::{
-    Folder, Image, blocking, common_options, decode, encode, read_if_present, replace_file,
+    Folder, Image, blocking, common_options, decode, encode,
+    parts::{FIRST_KEY_OF_CORE, Parts},
+    read_if_present, replace_file,
 };
 use crate::types::{
-    Entry, LogId, Membership, Snapshot, SnapshotMeta, Stamp, Types, Verdict, term_of,
+    Entry, LogId, Membership, Snapshot, SnapshotMeta, Stamp, Types, Verdict, decode_writes, term_of,
 };
 
-/// No key of the core is empty, so this one is ours.
+/// It sorts before [`FIRST_KEY_OF_CORE`].
 const POSITION_KEY: &[u8] = b"";
 const CURRENT_FILE: &str = "state";
 
@@ -66,6 +68,7 @@ struct Position {
     applied: Option<LogId>,
     membership: Membership,
     stamp: Option<Stamp>,
+    parts: Parts,
 }
 
 impl State {
@@ -134,16 +137,17 @@ impl State {
         let last_term = entries.last().map(|(entry, _)| term_of(&entry.log_id));
         let begins_term = last_term > position.applied.as_ref().map(term_of);
         let _no_reader = begins_term.then(|| self.0.term.blocking_lock());
-        let mut batch = WriteBatch::default();
+        let (database, mut batch) = (self.database(), WriteBatch::default());
         let mut verdicts = Vec::new();
         for (entry, responder) in entries {
-            let verdict = position.advance(entry, &mut batch)?;
+            // The next entry may be the last part, which reads the others back.
+            if position.parts.are_waiting() {
+                database.write(std::mem::take(&mut batch), &position)?;
+            }
+            let verdict = position.advance(entry, &database.rocks, &mut batch)?;
             verdicts.extend(responder.map(|responder| (responder, verdict)));
         }
-        batch.put(POSITION_KEY, encode(&position));
-        let mut unlogged = WriteOptions::default();
-        unlogged.disable_wal(true);
-        self.database().rocks.write_opt(batch, &unlogged).map_err(io::Error::other)?;
+        database.write(batch, &position)?;
         self.0.current.lock().position = position;
         verdicts.into_iter().for_each(|(responder, verdict)| responder.send(verdict));
         Ok(())
@@ -196,6 +200,13 @@ impl Database {
         bytes.map_or_else(|| Ok(Position::default()), |bytes| decode(&bytes))
     }
 
+    fn write(&self, mut batch: WriteBatch, position: &Position) -> io::Result<()> {
+        batch.put(POSITION_KEY, encode(position));
+        let mut unlogged = WriteOptions::default();
+        unlogged.disable_wal(true);
+        self.rocks.write_opt(batch, &unlogged).map_err(io::Error::other)
+    }
+
     fn make_current(&self, dir: &Path) -> io::Result<()> {
         fs::File::open(self.folder.path())?.sync_all()?;
         self.folder.keep(true);
@@ -204,7 +215,7 @@ impl Database {
 }
 
 impl Position {
-    fn advance(&mut self, entry: Entry, batch: &mut WriteBatch) -> io::Result<Verdict> {
+    fn advance(&mut self, entry: Entry, rocks: &DB, batch: &mut WriteBatch) -> io::Result<Verdict> {
         self.applied = Some(entry.log_id);
         let proposal = match entry.payload {
             EntryPayload::Normal(proposal) => proposal,
@@ -215,17 +226,33 @@ impl Position {
             }
         };
         let verdict = proposal.stamp.judge(term_of(&entry.log_id), self.stamp);
-        if verdict == Verdict::Applied {
-            self.stamp = Some(proposal.stamp);
-            for write in proposal.decode_writes() {
-                match write? {
-                    (key, Some(value)) => batch.put(key, value),
-                    (key, None) => batch.delete(key),
-                }
-            }
+        if verdict != Verdict::Applied {
+            return Ok(verdict);
+        }
+        // A core that was deposed between two parts had taken none of their actions.
+        if self.stamp.replace(proposal.stamp).is_some_and(|it| it.epoch != proposal.stamp.epoch) {
+            self.parts.clear(batch);
+        }
+        if !proposal.is_last_part {
+            self.parts.keep(&proposal.writes, batch);
+        } else if self.parts.are_waiting() {
+            add_writes(&self.parts.join(rocks, &proposal.writes)?, batch)?;
+            self.parts.clear(batch);
+        } else {
+            add_writes(&proposal.writes, batch)?;
         }
         Ok(verdict)
     }
+}
+
+fn add_writes(encoded: &[u8], batch: &mut WriteBatch) -> io::Result<()> {
+    for write in decode_writes(encoded) {
+        match write? {
+            (key, Some(value)) => batch.put(key, value),
+            (key, None) => batch.delete(key),
+        }
+    }
+    Ok(())
 }
 
 impl From<Position> for SnapshotMeta {
@@ -292,14 +319,14 @@ const UNREADABLE: &str = "cannot read the state; empty this coordinator's folder
 
 impl Store for Reader {
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.database.rocks.get(key).expect(UNREADABLE).filter(|_| key != POSITION_KEY)
+        self.database.rocks.get(key).expect(UNREADABLE).filter(|_| key >= FIRST_KEY_OF_CORE)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], limit: usize) -> Vec<(Vec<u8>, Vec<u8>)> {
         let mut options = ReadOptions::default();
         options.set_iterate_upper_bound(end);
         let mut cursor = self.database.rocks.raw_iterator_opt(options);
-        cursor.seek(start.max(&[0]));
+        cursor.seek(start.max(FIRST_KEY_OF_CORE));
         let mut entries = Vec::new();
         while let Some((key, value)) = cursor.item().filter(|_| entries.len() < limit) {
             entries.push((key.to_vec(), value.to_vec()));

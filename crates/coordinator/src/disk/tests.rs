@@ -28,7 +28,11 @@ fn open(dir: &TempDir) -> Disk {
 fn entry(term: u64, index: u64, (epoch, number): (u64, u64), key: &str, value: Vec<u8>) -> Entry {
     let write = regrow_core::Write { key: key.into(), value: Some(value) };
     let writes = encode_writes(vec![write], Vec::new()).into();
-    let proposal = Proposal { stamp: Stamp { epoch: Epoch(epoch), number }, writes };
+    let stamp = Stamp { epoch: Epoch(epoch), number };
+    logged(term, index, Proposal { stamp, writes, is_last_part: true })
+}
+
+fn logged(term: u64, index: u64, proposal: Proposal) -> Entry {
     Entry { log_id: LogId::new(term.into(), index), payload: EntryPayload::Normal(proposal) }
 }
 
@@ -63,6 +67,44 @@ async fn a_deposed_core_a_gap_and_a_repeat_write_nothing() {
     apply(&mut state, entries).await;
     assert_eq!(keys(&state).await, ["first", "second", "third"]);
     assert_eq!(state.applied().unwrap().index(), 7);
+}
+
+/// The entries, from `first_index` on, by which a new core sets each of `keys` to a large value.
+fn large_commit(epoch: u64, first_index: u64, keys: &[&str]) -> Vec<Entry> {
+    let value = Some(vec![7; Proposal::BYTES_MAX]);
+    let write = |&key: &&str| regrow_core::Write { key: key.into(), value: value.clone() };
+    let writes = encode_writes(keys.iter().map(write).collect(), Vec::new());
+    let parts = Proposal::split(writes, &mut Stamp { epoch: Epoch(epoch), number: 0 });
+    assert!(parts.iter().all(|part| part.writes.len() <= Proposal::BYTES_MAX));
+    (first_index..).zip(parts).map(|(index, part)| logged(epoch, index, part)).collect()
+}
+
+#[tokio::test]
+async fn a_commit_in_parts_is_applied_whole_even_by_a_snapshot_taken_between_them() {
+    let dirs = [(); 2].map(|()| TempDir::new().unwrap());
+    let [mut sender, mut receiver] = dirs.each_ref().map(|dir| open(dir).state);
+    let mut entries = large_commit(1, 1, &["a", "b", "c"]);
+    let rest = entries.split_off(2);
+    apply(&mut sender, entries).await;
+    assert!(keys(&sender).await.is_empty());
+
+    let snapshot = sender.build_snapshot().await.unwrap();
+    receiver.install_snapshot(&snapshot.meta, snapshot.snapshot).await.unwrap();
+    apply(&mut receiver, rest).await;
+    assert_eq!(keys(&receiver).await, ["a", "b", "c"]);
+    let reader = receiver.reader(Epoch(1)).await.unwrap();
+    assert!(reader.get(b"b") == Some(vec![7; Proposal::BYTES_MAX]));
+}
+
+#[tokio::test]
+async fn the_parts_of_a_core_that_was_deposed_between_them_write_nothing() {
+    let dir = TempDir::new().unwrap();
+    let mut state = open(&dir).state;
+    let mut entries = large_commit(1, 1, &["a", "b", "c"]);
+    entries.truncate(3);
+    entries.extend(large_commit(2, 4, &["d"]));
+    apply(&mut state, entries).await;
+    assert_eq!(keys(&state).await, ["d"]);
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use postcard::experimental::serialized_size;
 use regrow_core::{Command, Event, Report, Request, RequestId, SessionId};
 use regrow_proto::control::{Answer, Commands, Reports};
 use tokio::sync::{mpsc, mpsc::error::SendTimeoutError, oneshot};
@@ -22,8 +23,8 @@ const QUEUE_DEADLINE: Duration = Duration::from_secs(10);
 const OPEN_CALLS_MAX: usize = 100_000;
 /// A worker that leaves this many messages unread loses its session.
 const UNREAD_MESSAGES_MAX: usize = 4096;
-/// Keeps a message of commands well under the limit on its size.
-const COMMANDS_PER_MESSAGE_MAX: usize = 64;
+/// A message takes no more commands once it is this large. The task of a wide gather is megabytes.
+const MESSAGE_BYTES: usize = 1 << 20;
 
 /// The way to one core. Clones share it.
 #[derive(Clone)]
@@ -215,10 +216,16 @@ impl Callers {
 impl Session {
     /// None if the worker is gone or does not read.
     fn send(&mut self) -> Option<()> {
-        let mut unsent = self.unsent.drain(..);
-        while unsent.len() > 0 {
-            let message = unsent.by_ref().take(COMMANDS_PER_MESSAGE_MAX).collect();
-            self.messages.try_send(Ok(message)).ok()?;
+        let (mut message, mut bytes) = (Vec::new(), 0);
+        let mut unsent = self.unsent.drain(..).peekable();
+        while let Some(command) = unsent.next() {
+            let is_last = unsent.peek().is_none();
+            bytes += if is_last { 0 } else { serialized_size(&command).ok()? };
+            message.push(command);
+            if is_last || bytes >= MESSAGE_BYTES {
+                self.messages.try_send(Ok(std::mem::take(&mut message))).ok()?;
+                bytes = 0;
+            }
         }
         Some(())
     }
@@ -238,5 +245,17 @@ mod tests {
         let take = async { callers.take(inputs.recv().await.unwrap(), drop) };
         let (outcome, ()) = tokio::join!(inbox.call(Request::Status), take);
         assert_eq!(outcome.unwrap().unwrap_err().code(), tonic::Code::ResourceExhausted);
+    }
+
+    #[test]
+    fn large_commands_are_sent_in_messages_that_a_worker_accepts() {
+        let (messages, mut sent) = mpsc::channel(UNREAD_MESSAGES_MAX);
+        let unsent = vec![Command::Retire { why: "x".repeat(2 << 20) }; 40];
+        let _stop_reading = oneshot::channel().0;
+        Session { messages, unsent, is_welcomed: true, _stop_reading }.send().unwrap();
+        let sent: Vec<_> = std::iter::from_fn(|| sent.try_recv().ok()?.ok()).collect();
+        assert_eq!(sent.iter().map(Vec::len).sum::<usize>(), 40);
+        let largest = sent.iter().map(|message| serialized_size(message).unwrap()).max();
+        assert!(largest <= Some(regrow_proto::control::MESSAGE_BYTES_MAX));
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use openraft::ReadPolicy;
 use regrow_core::Epoch;
 
+use super::watchdog::Pulse;
 use crate::{
     node::Node,
     types::{Proposal, Raft, Verdict, term_of},
@@ -21,6 +22,7 @@ pub(super) struct Term<'a> {
     pub(super) node: &'a Node,
     pub(super) raft: &'a Raft,
     pub(super) epoch: Epoch,
+    pub(super) pulse: &'a Pulse,
 }
 
 /// Another term has begun.
@@ -43,8 +45,16 @@ impl Term<'_> {
         self.check_term(term_of(read.await?.read_log_id().log_id()))
     }
 
-    /// Returns once `proposal` is committed, and applied here.
-    pub(super) async fn commit(self, proposal: Proposal) -> Result<(), Deposed> {
+    /// Returns once `parts` are committed, and applied here.
+    pub(super) async fn commit(self, parts: Vec<Proposal>) -> Result<(), Deposed> {
+        for part in parts {
+            self.commit_part(part).await?;
+            self.pulse.beat();
+        }
+        Ok(())
+    }
+
+    async fn commit_part(self, proposal: Proposal) -> Result<(), Deposed> {
         let written = self.retry(async || self.raft.client_write(proposal.clone()).await).await?;
         self.check_term(term_of(&written.log_id))?;
         assert_ne!(written.data, Verdict::Ignored, "{proposal} does not follow the one before");

@@ -66,14 +66,13 @@ pub(super) async fn hold(
     trace: &mut Trace,
     pulse: &Pulse,
 ) -> anyhow::Result<()> {
-    let term = Term { node, raft: node.raft.wait().await, epoch };
+    let term = Term { node, raft: node.raft.wait().await, epoch, pulse };
     let charter = node.disk.charter().context("this coordinator leads but has no charter")?;
     let mut stamp = Stamp { epoch, number: 0 };
     let Ok(()) = term.barrier().await else { return Ok(()) };
     if node.disk.state.is_blank() {
-        stamp.number += 1;
         let writes = encode_writes(Core::create(charter.cluster, &charter.settings), Vec::new());
-        let Ok(()) = term.commit(Proposal { stamp, writes: writes.into() }).await else {
+        let Ok(()) = term.commit(Proposal::split(writes, &mut stamp)).await else {
             return Ok(());
         };
     }
@@ -93,7 +92,7 @@ pub(super) async fn hold(
         elapsed: Duration::ZERO,
         clock_read: Instant::now(),
     };
-    let Err(Deposed) = office.serve(inputs, pulse).await;
+    let Err(Deposed) = office.serve(inputs).await;
     office.turn_callers_away();
     Ok(())
 }
@@ -102,7 +101,6 @@ impl<'a> Office<'a> {
     async fn serve(
         &mut self,
         mut inputs: mpsc::Receiver<Input>,
-        pulse: &Pulse,
     ) -> Result<std::convert::Infallible, Deposed> {
         let mut ticks = tokio::time::interval(Core::TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -129,7 +127,7 @@ impl<'a> Office<'a> {
             self.send_commands();
             if in_flight.is_none() {
                 // Only here, since a commit that never ends is as bad as a core that never returns.
-                pulse.beat();
+                self.term.pulse.beat();
                 in_flight = self.waiting.pop_front().map(|group| self.commit(group));
             }
         }
@@ -208,11 +206,10 @@ impl<'a> Office<'a> {
 
     fn commit(&mut self, mut group: Group) -> Commit<'a> {
         let (term, writes) = (self.term, std::mem::take(&mut group.writes));
-        self.stamp.number += u64::from(!writes.is_empty());
-        let stamp = self.stamp;
+        let parts = Proposal::split(writes, &mut self.stamp);
         Box::pin(async move {
-            if !writes.is_empty() {
-                term.commit(Proposal { stamp, writes: writes.into() }).await?;
+            if !parts.is_empty() {
+                term.commit(parts).await?;
             } else if !group.actions.is_empty() {
                 term.confirm().await?;
             }

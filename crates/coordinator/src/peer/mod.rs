@@ -32,9 +32,6 @@ mod generated {
     include!(concat!(env!("OUT_DIR"), "/regrow.Peer.rs"));
 }
 
-/// A message holds at least one whole entry, and one request to the core can write more than its
-/// own size.
-const MESSAGE_BYTES_MAX: usize = 8 * control::MESSAGE_BYTES_MAX;
 const SURVEY_DEADLINE: Duration = Duration::from_secs(2);
 /// For a call that waits for an fsync. A silent peer fails sooner, by the channel's keep-alive.
 const CALL_DEADLINE: Duration = Duration::from_secs(20);

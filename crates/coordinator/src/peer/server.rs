@@ -2,11 +2,12 @@
 
 use std::{fmt::Display, sync::Arc, time::Duration};
 
+use regrow_proto::control::MESSAGE_BYTES_MAX;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{
-    AppendAnswer, AppendCall, Envelope, MESSAGE_BYTES_MAX, SnapshotAnswer, SnapshotPiece, Standing,
-    SurveyCall, TransferAnswer, TransferCall, VoteAnswer, VoteCall, VouchCall,
+    AppendAnswer, AppendCall, Envelope, SnapshotAnswer, SnapshotPiece, Standing, SurveyCall,
+    TransferAnswer, TransferCall, VoteAnswer, VoteCall, VouchCall,
     generated::peer_server::{Peer, PeerServer},
     snapshot,
 };

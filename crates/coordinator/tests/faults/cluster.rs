@@ -243,7 +243,7 @@ impl Cluster {
     }
 
     /// The answer of whichever of `among` gives one first.
-    async fn call(&self, among: &[usize], request: Request) -> Answer {
+    pub(crate) async fn call(&self, among: &[usize], request: Request) -> Answer {
         let attempt = async || {
             for index in among {
                 if let Ok(answer) = self.client(*index).call(request.clone()).await {

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use regrow_core::{JobSpec, Naming, RecipeRef, Request, RequestToken, Response, StageSpec};
 use regrow_proto::{Token, admin::AdminRequest, control};
 use rustix::process::Signal;
 use tokio::{io::AsyncWriteExt, net::TcpStream, task::JoinSet};
@@ -79,6 +80,42 @@ async fn no_acknowledged_write_is_lost_when_all_are_killed_under_load() {
         (0..3).for_each(|index| cluster.start(index));
     }
     load.assert_none_lost(&cluster, ALL).await;
+}
+
+#[tokio::test]
+async fn a_request_that_writes_more_than_a_message_holds_is_committed_and_outlives_its_leader() {
+    let mut cluster = Cluster::of(3).await;
+    let [leader, b, c] = cluster.roles().await;
+    // The arguments of `env` are code, so each stage gets a copy of this recipe. The job is nearly as
+    // large as one may be, and with all its records it is over 64 MiB.
+    let Request::AddRecipe { token, name, mut recipe } = write("large", 0) else { unreachable!() };
+    recipe.command = vec!["env".to_owned(), "x".repeat(1_001_400)];
+    cluster.call(ALL, Request::AddRecipe { token, name, recipe }).await.unwrap();
+    let stage = |number: u32| StageSpec {
+        name: format!("{number:0200}"),
+        recipe: RecipeRef::Named("large".to_owned()),
+        arguments: vec![number.to_string()],
+        tasks: None,
+        outputs: 1,
+        inputs: Vec::new(),
+        naming: Naming::Unnamed,
+        keep: None,
+        limits: Default::default(),
+    };
+    let stages = (0..65).map(stage);
+    let small = (65..4000).map(|number| {
+        let command = vec!["true".to_owned()];
+        let recipe = RecipeRef::Inline(regrow_core::Recipe { command, ..Default::default() });
+        StageSpec { recipe, ..stage(number) }
+    });
+    let job = JobSpec { name: "large".to_owned(), stages: stages.chain(small).collect() };
+    let submitted = cluster.call(ALL, Request::Submit { token: RequestToken(1), job }).await;
+    let Ok(Response::Job(job)) = submitted else { panic!("{submitted:?}") };
+
+    cluster.kill(leader);
+    let found =
+        cluster.call(&[b, c], Request::WatchJob { job: job.id, wait: Duration::ZERO }).await;
+    assert!(matches!(found, Ok(Response::Job(found)) if found.stages == job.stages));
 }
 
 #[tokio::test]
