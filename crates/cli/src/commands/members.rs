@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use regrow_client::Client;
+use regrow_client::{Client, Config};
 use regrow_core::ErrorKind;
 use regrow_proto::admin::AdminRequest;
 use serde_json::json;
 
 use super::{
+    cluster::open_local,
     exit::BadUsage,
     output::{self, Format},
 };
@@ -62,12 +63,14 @@ impl Command {
                 return Err(BadUsage(why.to_owned()).into());
             }
         };
+        let is_change = !matches!(request, AdminRequest::ForceStart);
         let members = client.admin(&choose(client, leaving).await?, request).await?.members;
-        let text = format!(
-            "The coordinators are {}. If that is a change, put it in client.toml and in workers' \
-             settings.",
-            output::list(&members)
-        );
+        let mut text = format!("The coordinators are {}.", output::list(&members));
+        match Config::discover()?.cluster_dir {
+            Some(dir) if is_change => open_local(&dir)?.record_coordinators(&members)?,
+            None if is_change => text += " Put that in client.toml and in workers' settings.",
+            _ => {}
+        }
         format.print(json!({ "coordinators": members }), text)
     }
 }

@@ -89,6 +89,29 @@ impl Cluster {
         self.stop_all()
     }
 
+    /// Records a change of the coordinators, for clients and for the next `up`, and stops those that
+    /// have left. `self` and its clones go on knowing the old ones.
+    pub fn record_coordinators(&self, members: &[String]) -> Result<()> {
+        let _lock = self.folder.lock(LOCK_PATIENCE)?;
+        let mut plan: Plan = folder::read_toml(&self.folder.plan())?;
+        // First, since `down` stops only the nodes of the plan.
+        self.kill(&plan.set_coordinators(members))?;
+        folder::write_toml(&self.folder.plan(), &plan)?;
+        let config = node_config::of_clients(&self.folder, &plan);
+        folder::write_toml(&self.folder.client_config(), &config)
+    }
+
+    /// The coordinators, with any that were added later and that the launcher does not run.
+    pub(super) fn voters(&self) -> Vec<Node> {
+        let added = self.plan.added_coordinators.iter().map(|address| Node {
+            name: address.clone(),
+            role: Role::Coordinator,
+            rack: String::new(),
+            address: address.clone(),
+        });
+        self.role(Role::Coordinator).into_iter().chain(added).collect()
+    }
+
     /// Starts those of `nodes` that are not running, without waiting for them to join.
     pub fn start(&self, nodes: &[Node]) -> Result<()> {
         let _lock = self.folder.lock(LOCK_PATIENCE)?;
@@ -188,7 +211,7 @@ impl Cluster {
 
     /// The coordinators' addresses.
     pub fn coordinators(&self) -> Vec<String> {
-        self.plan.addresses(Role::Coordinator)
+        self.plan.coordinators()
     }
 
     /// Where its durable storage is.

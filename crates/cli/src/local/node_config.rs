@@ -11,7 +11,7 @@ pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<Strin
     let (name, rack, options) = (node.name.clone(), node.rack.clone(), &plan.options);
     let (dir, token_file) = (folder.data(node), folder.token());
     let trace_file = options.trace.then(|| folder.trace(node));
-    let coordinators = plan.addresses(Role::Coordinator);
+    let coordinators = plan.coordinators();
     let config = match node.role {
         Role::Coordinator => toml::to_string(&regrow_coordinator::Config {
             name,
@@ -50,7 +50,7 @@ pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<Strin
 
 pub(super) fn of_clients(folder: &Folder, plan: &Plan) -> regrow_client::Config {
     regrow_client::Config {
-        coordinators: plan.addresses(Role::Coordinator),
+        coordinators: plan.coordinators(),
         token_file: folder.token(),
         cluster_dir: Some(folder.0.clone()),
     }

@@ -31,12 +31,12 @@ pub struct Options {
     /// What durable storage absorbs.
     pub durable_rate: ByteRate,
     /// The most exposure that a saved file may have.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "regrow_core::duration")]
     pub budget: Duration,
     /// Caps a stage's width. If absent: all the cluster's slots.
     pub budget_slots: Option<u32>,
     /// A worker that is silent for this long is taken for lost.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "regrow_core::duration")]
     pub worker_timeout: Duration,
     /// Host folders, beside the system's, that recipes may ask for.
     pub runtime: Vec<PathBuf>,
@@ -155,6 +155,9 @@ pub struct Node {
 pub(super) struct Plan {
     pub(super) options: Options,
     pub(super) nodes: Vec<Node>,
+    /// The addresses of coordinators that were added later. Whoever added one starts and stops it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) added_coordinators: Vec<String>,
 }
 
 impl Plan {
@@ -179,7 +182,20 @@ impl Plan {
             let rack = format!("rack-{}", number % options.racks);
             nodes.push(node(format!("worker-{number}"), Role::Worker, rack, 0));
         }
-        Ok(Self { options: options.with_absolute_paths()?, nodes })
+        Ok(Self { options: options.with_absolute_paths()?, nodes, added_coordinators: Vec::new() })
+    }
+
+    pub(super) fn coordinators(&self) -> Vec<String> {
+        [self.addresses(Role::Coordinator), self.added_coordinators.clone()].concat()
+    }
+
+    /// Makes `members` the coordinators, and gives the nodes that are none any more.
+    pub(super) fn set_coordinators(&mut self, members: &[String]) -> Vec<Node> {
+        let own = self.addresses(Role::Coordinator);
+        self.added_coordinators = members.iter().filter(|it| !own.contains(it)).cloned().collect();
+        let has_left =
+            |node: &mut Node| node.role == Role::Coordinator && !members.contains(&node.address);
+        self.nodes.extract_if(.., has_left).collect()
     }
 
     pub(super) fn addresses(&self, role: Role) -> Vec<String> {

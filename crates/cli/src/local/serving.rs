@@ -85,10 +85,13 @@ fn awake(cluster: &Cluster, role: Role) -> Vec<Node> {
 
 /// The leader, once every coordinator has caught up, so that the next one may be lost safely.
 async fn caught_up_leader(cluster: &Cluster, token: &Token) -> Check<Node> {
-    let first = cluster.role(Role::Coordinator).remove(0);
-    let mut leader = Err(Obstacle(first, "knows of no leader".to_owned()));
-    for node in awake(cluster, Role::Coordinator) {
-        let status = admin(&node, token, AdminRequest::Describe).await?;
+    let mut leader = Err(Obstacle(cluster.voters().remove(0), "knows of no leader".to_owned()));
+    let own = cluster.role(Role::Coordinator);
+    for node in cluster.voters().into_iter().filter(|node| !cluster.is_paused(node)) {
+        let status = match admin(&node, token, AdminRequest::Describe).await {
+            Err(_) if !own.contains(&node) => continue,
+            answer => answer?,
+        };
         if let Some(what) = status.waiting_for {
             return Err(Obstacle(node, format!("is waiting for {what}")));
         } else if status.is_leader {

@@ -55,6 +55,26 @@ fn up_again_starts_only_what_is_missing_with_the_same_settings() {
 }
 
 #[test]
+fn up_again_starts_the_coordinators_that_members_left_and_knows_the_one_it_added() {
+    let site = Site::up("--workers 1");
+    site.put("/b/kept", "kept");
+    let old = site.cluster.role(Role::Coordinator).remove(0);
+    // Nothing else binds or connects from this address, so its free port stays free.
+    let new = std::net::TcpListener::bind("127.0.77.4:0").unwrap().local_addr().unwrap();
+    let _new = crate::harness::Running::start(site.command(&format!(
+        "coordinator --name new --rack new --dir new --token-file cluster/token --listen {new}"
+    )));
+    site.regrow(&format!("members replace {} {new}", old.address)).succeeds();
+
+    site.regrow("down --dir cluster").succeeds();
+    site.up_again();
+    assert_eq!(site.cluster.pid(&old), None);
+    let config = std::fs::read_to_string(site.cluster.client_config_file()).unwrap();
+    assert!(config.contains(&new.to_string()) && !config.contains(&old.address));
+    assert_eq!(site.text("/b/kept"), "kept");
+}
+
+#[test]
 fn down_leaves_no_process_even_paused_or_busy_and_keeps_the_data() {
     let site = Site::up("");
     site.put("/b/kept", "kept");

@@ -1,6 +1,7 @@
 //! The nouns of the design: files, recipes, stages, jobs, and the values that describe them.
 
 mod digest;
+pub mod duration;
 mod error;
 mod file;
 mod ids;

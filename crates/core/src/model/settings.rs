@@ -11,7 +11,7 @@ use super::ByteRate;
 #[serde(deny_unknown_fields)]
 pub struct Settings {
     /// The most exposure that a saved file may have.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "super::duration")]
     pub budget: Duration,
     /// Caps a stage's width when its charge is worked out.
     pub budget_slots: u32,
@@ -19,7 +19,7 @@ pub struct Settings {
     /// been measured; no promise depends on it.
     pub durable_rate: ByteRate,
     /// A worker that is silent for this long is taken for lost.
-    #[serde(with = "humantime_serde", default = "Settings::default_worker_timeout")]
+    #[serde(with = "super::duration", default = "Settings::default_worker_timeout")]
     pub worker_timeout: Duration,
 }
 
