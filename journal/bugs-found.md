@@ -11,8 +11,9 @@ Test: `an_attempt_whose_id_was_never_issued_is_not_adopted`.
 
 Found by the fuzzer (`job-files`, case 6). `timeout = "18446744073709551615s 1000ms"` panics inside humantime 2.4,
 which carries nanoseconds only when they are over a second, not exactly one. A timeout may now have ten digits.
-Flags and nodes' own files still reach the same panic, but only an operator writes those.
-Test: a case in `a_mistake_is_an_error_that_says_where_it_is`.
+Flags, a local cluster's plan and the settings in `init`'s request reached the same panic, and durations that parse
+could still overflow a clock, so all now go through one parser (`duration.rs`). Tests: a case in
+`a_mistake_is_an_error_that_says_where_it_is`, and `a_duration_past_all_clocks_is_bad_usage`.
 
 ## Six from an independent review
 
@@ -158,8 +159,9 @@ answer, so the benchmark is its only test. [metadata-scale.md](metadata-scale.md
 
 Found by a 30-minute fault run (seed 2194138097), as a violation of **NoCrash**. The coordinator printed its error and
 returned from `main`, and then died with `pthread lock: Invalid argument`, which is RocksDB using a mutex that the
-exit had destroyed. It now ends with `_exit`. The race has no regression test of its own, only the fault run's full
-disks, and the 30 minutes have not been run again since.
+exit had destroyed. It now ends with `_exit`. The race is too rare to test for, but its cause is not: under
+`LD_DEBUG` the loader says when it runs destructors. Test:
+`a_coordinator_whose_disk_is_full_says_so_and_exits_without_running_destructors`.
 
 ## A worker with other storage could make a file "durable" where nobody else could read it
 
@@ -174,3 +176,29 @@ A worker that never saw the mark is retired, since it could get no task past the
 only refuses to write, because after a wipe its copies may be all that is left. `regrow check --adopt` is the way out
 when the storage is gone for good. Not caught: a full *copy* of the bucket, which has the mark too, and an older state
 of it (`regrow check` finds what that lacks). Tests: `wrong_storage.rs`.
+
+## One batch could be too large to replicate, or take too long to make
+
+Known from reading: a job that ends removes all its temporary paths at once, and 4 million of 1 KiB are 4 GiB, where
+a message to a follower held 512 MiB. Looking for other ways found that limits on requests could never be enough. One
+task may save 65,536 paths, the gate may release any number of tasks at once, and a batch takes 256 requests, each of
+which may be a 64 MiB job. So there are two fixes.
+
+- **The coordinator cuts every commit into entries of 4 MiB**, whatever the core wrote, and applies them with the last.
+  Cutting between writes and applying each part would have been less code, but a new leader would find half a job.
+  The parts wait in the state itself, so that snapshots and restarts need to know nothing of them.
+  Tests: `a_request_that_writes_more_than_a_message_holds_...` (with the followers' limit now at 64 MiB like every
+  other), `a_commit_in_parts_is_applied_whole_...`, `the_parts_of_a_core_that_was_deposed_...`.
+- **A job's paths go 4,096 to a batch** (`endings.rs`), since a core that spends ten seconds on them is deposed, and so
+  would its successor be. The job shows as running until they are gone, so whoever sees it end can reuse them.
+  Test: `a_job_with_many_paths_to_remove_ends_in_steps_...`.
+
+The same search found three messages with no bound in bytes: a page of 1,000 recipes of 1 MiB, which made `recipe ls`
+fail for good (`more_recipes_than_a_message_holds_are_all_listed`); 64 commands to a worker, which broke its session
+(`large_commands_are_sent_in_messages_that_a_worker_accepts`); and a run of drops, now cut at 4,096 files.
+
+## `up` undid `members`
+
+A local cluster's plan kept its first coordinators, so a later `up` started one that had been removed and told clients
+and workers nothing of its replacement. `members` now writes the plan and `client.toml`, and stops the node that left.
+Test: `up_again_starts_the_coordinators_that_members_left_and_knows_the_one_it_added`.

@@ -145,16 +145,11 @@ struct InputTable {
 
 struct Output(Naming);
 
-/// humantime panics on a sum that is just past the longest `Duration`, so it is given no such sum.
 fn parse_timeout<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
-    let Some(text) = Option::<String>::deserialize(from)? else { return Ok(None) };
-    let digits = text.bytes().filter(u8::is_ascii_digit).count();
-    let parsed = match digits {
-        ..=10 => humantime::parse_duration(&text).map_err(|error| error.to_string()),
-        _ => Err("it has too many digits".to_owned()),
-    };
-    let explain = |why| format!("{text:?} is not a duration such as \"90s\": {why}");
-    parsed.map(Some).map_err(|why| serde::de::Error::custom(explain(why)))
+    let text = Option::<String>::deserialize(from)?;
+    text.map(|text| regrow_core::duration::parse(&text))
+        .transpose()
+        .map_err(serde::de::Error::custom)
 }
 
 impl Job {

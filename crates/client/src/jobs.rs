@@ -89,7 +89,8 @@ impl Client {
 
     /// Ends a job. The files that it has saved for good stay.
     pub async fn cancel_job(&self, job: JobId) -> Result<JobInfo> {
-        job_in(self.call(Request::CancelJob { job }).await?)
+        let info = job_in(self.call(Request::CancelJob { job }).await?)?;
+        if info.state.is_final() { Ok(info) } else { self.wait_job(job).await }
     }
 
     /// All jobs, oldest first, without their stages.

@@ -114,6 +114,16 @@ impl World {
         }
     }
 
+    fn count_recipes(&mut self) -> usize {
+        let (mut count, mut next) = (0, Some(None));
+        while let Some(after) = next {
+            let page = self.ask(&Request::ListRecipes { after, limit: 1000 });
+            let Ok(Response::Recipes(page)) = page else { panic!("no recipes: {page:?}") };
+            (count, next) = (count + page.items.len(), page.next.map(Some));
+        }
+        count
+    }
+
     /// Checks that nothing is left of files and jobs, once all have been removed or have ended and
     /// every record has had the time to expire.
     pub fn assert_all_is_collected(&mut self) {
@@ -131,10 +141,8 @@ impl World {
         // The cluster's own record and its counters, and one for each worker and quarantine.
         let quarantines = usize::from(self.history().has_quarantine);
         let lasting = 2 + self.workers.len() + quarantines;
-        let recipes = self.ask(&Request::ListRecipes { after: None, limit: 1000 });
-        let Ok(Response::Recipes(recipes)) = recipes else { panic!("no recipes: {recipes:?}") };
         // An idle recipe has its own record, one that says so, and the expiry of that.
-        let records = lasting + 3 * recipes.items.len();
+        let records = lasting + 3 * self.count_recipes();
         assert_eq!(self.catalog_records(), records, "records were not collected");
         // Only idle recipes may last for weeks.
         for _ in 0..4 {

@@ -47,13 +47,13 @@ pub(crate) struct Up {
     #[arg(long, value_name = "RATE")]
     durable_rate: Option<ByteRate>,
     /// The most original job time that regrowing any file may take [default: 10m]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = regrow_core::duration::parse)]
     budget: Option<Duration>,
     /// How many slots the budget assumes [default: all that the cluster is created with]
     #[arg(long, value_name = "N")]
     budget_slots: Option<u32>,
     /// Take a worker for lost when it is silent for this long [default: 5s]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = regrow_core::duration::parse)]
     worker_timeout: Option<Duration>,
     /// A folder, beside the system's, that recipes may ask to see. Repeatable
     #[arg(long, value_name = "DIR")]

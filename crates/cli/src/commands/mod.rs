@@ -70,7 +70,7 @@ pub(crate) struct Line {
     format: Format,
     /// Exit with 75 after waiting this long for a leader or a lost file [default: 1m, and 1h]
     #[arg(long, env = "REGROW_PATIENCE", value_name = "TIME")]
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = regrow_core::duration::parse)]
     patience: Option<Duration>,
 }
 

@@ -35,7 +35,7 @@ pub(crate) struct Init {
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
     /// The most original job time that regrowing any file may take
-    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "10m", value_parser = regrow_core::duration::parse)]
     budget: Duration,
     /// How many slots the budget assumes; usually all that the workers will have
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
@@ -44,7 +44,7 @@ pub(crate) struct Init {
     #[arg(long, value_name = "RATE", default_value = "100MB/s")]
     durable_rate: ByteRate,
     /// Take a worker for lost when it is silent for this long [default: 5s]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = regrow_core::duration::parse)]
     worker_timeout: Option<Duration>,
     /// Also write a file for clients' REGROW_CONFIG
     #[arg(long, value_name = "FILE")]

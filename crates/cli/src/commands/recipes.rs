@@ -26,7 +26,7 @@ struct ProgramFlags {
     #[arg(long)]
     no_lineage: bool,
     /// Fail the task if it runs for longer [default: 1h]
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = regrow_core::duration::parse)]
     timeout: Option<Duration>,
     /// Fail the task if its processes use more memory, files aside [default: 4GiB]
     #[arg(long, value_name = "SIZE")]

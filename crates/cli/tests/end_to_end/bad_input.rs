@@ -73,6 +73,16 @@ fn a_missing_input_or_program_is_named() {
 }
 
 #[test]
+fn a_duration_past_all_clocks_is_bad_usage() {
+    let user = crate::harness::User::new();
+    for time in ["18446744073709551615s1000ms", "18446744073709551615s", "9999999999years"] {
+        for line in [format!("--patience {time} ls /"), format!("up --budget {time} --workers 0")] {
+            user.regrow(&line).fails(2, &["is not a duration"]);
+        }
+    }
+}
+
+#[test]
 fn a_path_that_exists_keeps_its_bytes() {
     let site = Site::up("");
     site.put("/b/taken", "first");
@@ -133,6 +143,20 @@ fn client(site: &Site) -> Client {
 fn workers(site: &Site) -> Vec<Peer> {
     let status = block_on(client(site).status()).unwrap();
     status.workers.iter().map(|worker| Peer::clone(&worker.info.peer)).collect()
+}
+
+#[test]
+fn more_recipes_than_a_message_holds_are_all_listed() {
+    let site = Site::up("--workers 1");
+    block_on(async {
+        let client = client(&site);
+        for number in 0..70 {
+            let command = vec!["echo".to_owned(), number.to_string(), "x".repeat(1_000_000)];
+            let recipe = regrow_core::Recipe { command, ..Default::default() };
+            client.add_recipe(&format!("r{number}"), recipe).await.unwrap();
+        }
+    });
+    assert_eq!(crate::harness::items(&site.json("recipe ls")).len(), 70);
 }
 
 #[test]

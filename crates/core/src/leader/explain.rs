@@ -107,6 +107,9 @@ impl Core {
 
     /// What holds a job up, beyond its own tasks taking their time.
     pub(super) fn why_job_waits(&self, id: JobId) -> Option<String> {
+        if self.jobs.endings.contains_key(&id) {
+            return Some("it has stopped, and the paths that it does not keep are going".into());
+        }
         let job = self.jobs.open.get(&id)?;
         if !self.workers.iter().any(|(session, _)| self.takes_tasks(session)) {
             return Some("no worker that can run tasks is up".into());

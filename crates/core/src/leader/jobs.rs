@@ -8,6 +8,7 @@ use std::{
 use super::{
     Core,
     checkpointer::Cutting,
+    endings::Endings,
     namespace::{Claims, claims_of},
     plan::Planned,
     requests::{Wait, page, page_size},
@@ -20,7 +21,7 @@ use crate::{
 };
 
 /// How long a job can be asked about after it has ended.
-const RECORD_LIFE: Duration = Duration::from_secs(24 * 3600);
+pub(super) const RECORD_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 /// The jobs that have not ended.
 #[derive(Default)]
@@ -29,6 +30,7 @@ pub(super) struct Jobs {
     /// Those that have not started, oldest first. They are younger than all that have.
     pub(super) queued: VecDeque<JobId>,
     pub(super) claims: Claims,
+    pub(super) endings: Endings,
 }
 
 pub(super) struct Job {
@@ -47,6 +49,12 @@ pub(super) struct Job {
 impl Jobs {
     pub(super) fn is_queued(&self, job: JobId) -> bool {
         self.queued.front().is_some_and(|&first| job >= first)
+    }
+
+    /// The requests that wait for a job to end, unless it has.
+    fn watchers(&mut self, job: JobId) -> Option<&mut Vec<RequestId>> {
+        let ending = self.endings.get_mut(&job).map(|ending| &mut ending.watchers);
+        self.open.get_mut(&job).map(|job| &mut job.watchers).or(ending)
     }
 }
 
@@ -87,9 +95,13 @@ impl Core {
 
     /// Picks up the jobs that the last leader left open.
     pub(super) fn resume_jobs(&mut self) {
-        let mut last_started = None;
+        let (mut last_started, mut ending) = (None, Vec::new());
         for (_, id) in self.catalog.scan(&keys::open_job(JobId(0)).table(), None, usize::MAX) {
             let record = self.catalog.get(&keys::job(id)).expect("an open job has a record");
+            if record.ending.is_some() {
+                ending.push(record);
+                continue;
+            }
             for stage in &record.stages {
                 if !self.load(stage.id) || self.graph[stage.id].tasks_saved > 0 {
                     last_started = Some(id);
@@ -97,6 +109,7 @@ impl Core {
             }
             self.open_job(record);
         }
+        ending.into_iter().for_each(|record| self.begin_ending(record, Vec::new()));
         if let Some(job) = last_started {
             self.start_jobs_through(job);
         }
@@ -251,33 +264,8 @@ impl Core {
         self.jobs.queued.retain(|&queued| queued != id);
         let Job { mut record, watchers, .. } = self.jobs.open.remove(&id).expect("the job is open");
         record.stages = self.stage_progress(&record);
-        for stage in &record.stages {
-            self.release_stage(stage.id);
-        }
         record.ending = Some((state, self.now));
-        self.catalog.delete(keys::open_job(id));
-        self.catalog.put_until(keys::job(id), &record, self.now + RECORD_LIFE);
-        let response = Response::Job(Box::new(self.job_info(record)));
-        for watcher in watchers {
-            self.end_wait(watcher, Ok(response.clone()));
-        }
-    }
-
-    /// Deletes the outputs of a stage whose job has ended, unless they are kept forever.
-    fn release_stage(&mut self, id: StageId) {
-        if !self.load(id) || self.graph[id].plan.keep == Keep::Forever {
-            return;
-        }
-        self.graph[id].status.is_held_by_job = false;
-        self.save_status(id);
-        self.collector.review(id);
-        for file in self.graph[id].files_where(|file| file.is_named || !file.holders.is_empty()) {
-            if self.graph[file].is_named {
-                self.remove_name(file);
-            } else {
-                self.on_unwanted(file);
-            }
-        }
+        self.begin_ending(record, watchers);
     }
 
     /// A stage of an open job leaves RAM only when all its tasks are saved.
@@ -289,8 +277,10 @@ impl Core {
         record.stages.iter().map(progress).collect()
     }
 
-    fn job_info(&self, record: JobRecord) -> JobInfo {
+    pub(super) fn job_info(&self, record: JobRecord) -> JobInfo {
+        let is_ending = self.jobs.endings.contains_key(&record.id);
         let (state, until, stages) = match record.ending {
+            Some(_) if is_ending => (JobState::Running, self.now, record.stages),
             Some((state, ended)) => (state, ended, record.stages),
             None if self.jobs.is_queued(record.id) => (JobState::Queued, self.now, record.stages),
             None => (JobState::Running, self.now, self.stage_progress(&record)),
@@ -320,17 +310,17 @@ impl Core {
         id: JobId,
         wait: Duration,
     ) -> Result<Option<Response>> {
-        let Some(job) = self.jobs.open.get_mut(&id).filter(|_| !wait.is_zero()) else {
+        let Some(watchers) = self.jobs.watchers(id).filter(|_| !wait.is_zero()) else {
             return self.describe_job(id).map(Some);
         };
-        job.watchers.push(request);
+        watchers.push(request);
         self.wait(request, Wait::Job(id), wait);
         Ok(None)
     }
 
     pub(super) fn watch_timed_out(&mut self, request: RequestId, id: JobId) -> Result<Response> {
-        if let Some(job) = self.jobs.open.get_mut(&id) {
-            job.watchers.retain(|&watcher| watcher != request);
+        if let Some(watchers) = self.jobs.watchers(id) {
+            watchers.retain(|&watcher| watcher != request);
         }
         self.describe_job(id)
     }

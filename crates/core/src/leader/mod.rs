@@ -10,6 +10,7 @@ mod commit;
 mod copies;
 mod dispatch;
 mod drain;
+mod endings;
 mod eviction;
 mod explain;
 mod inventory;
@@ -43,6 +44,8 @@ use crate::{
 
 /// How many expired records one tick deletes at most.
 const EXPIRIES_PER_TICK: usize = 4096;
+/// A run of drops is cut here, since a command must fit in a message.
+const DROPS_PER_COMMAND: usize = 4096;
 
 /// One leader's view of the cluster, from its election until it is deposed.
 pub struct Core {
@@ -151,6 +154,7 @@ impl Core {
     /// since the last call, if there is any.
     pub fn take_batch(&mut self) -> Option<Batch> {
         self.continue_inventories();
+        self.continue_endings();
         self.regrow_lost_files();
         self.run_checkpointer();
         self.collect_garbage();
@@ -171,7 +175,7 @@ impl Core {
     /// Whether it has put work off so as not to delay a batch. If so, [`Core::take_batch`] is worth
     /// calling again without waiting for an event.
     pub fn is_behind(&self) -> bool {
-        self.inventories.is_behind() || self.collector.is_behind()
+        self.inventories.is_behind() || self.collector.is_behind() || !self.jobs.endings.is_empty()
     }
 
     fn on_tick(&mut self) {
@@ -226,6 +230,7 @@ impl Core {
         if let Command::Drop(more) = &command
             && let Some(Action::Command(to, Command::Drop(files))) = self.actions.last_mut()
             && *to == session
+            && files.len() < DROPS_PER_COMMAND
         {
             return files.extend(more);
         }

@@ -22,8 +22,8 @@ const INPUTS_PER_TASK_MAX: u64 = 100_000;
 const FILES_PER_STAGE_MAX: u64 = 4_000_000;
 const TASKS_PER_JOB_MAX: u64 = 4_000_000;
 const READS_PER_JOB_MAX: u64 = 100_000_000;
-/// A job is logged in one entry, which must fit in a message to a follower. Prefixes and named
-/// recipes can make it far larger than its request.
+/// A job is logged in one commit, and all else waits behind it. Prefixes and named recipes can make
+/// it far larger than its request.
 const JOB_BYTES_MAX: usize = 64 << 20;
 const ARGUMENT_BYTES_MAX: usize = 256 << 10;
 

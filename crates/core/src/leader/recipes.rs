@@ -15,6 +15,8 @@ use crate::{
 };
 
 const RECIPE_BYTES_MAX: usize = 1 << 20;
+/// Of the largest recipes, these are half of what a message holds.
+const RECIPES_PER_PAGE_MAX: u32 = 32;
 /// How long a recipe with no name and no stage is kept, so that a weekly job is not tried afresh.
 const IDLE_RECIPE_LIFE: Duration = Duration::from_secs(10 * 24 * 3600);
 const CACHED_RECIPES_MAX: usize = 4096;
@@ -163,6 +165,7 @@ impl Core {
         let after =
             after.map_err(|_| ErrorKind::Invalid.because("`after` is not a recipe's id"))?;
         let table = keys::recipe(ContentHash([0; 32])).table();
+        let limit = limit.min(RECIPES_PER_PAGE_MAX);
         let found = self.catalog.scan(&table, after.map(keys::recipe).as_ref(), page_size(limit));
         let recipes = found.into_iter().map(|(_, record)| self.recipe_info(record)).collect();
         Ok(Response::Recipes(page(recipes, limit, |recipe| recipe.id.to_string())))

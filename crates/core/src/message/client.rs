@@ -51,7 +51,8 @@ pub enum Request {
     WatchJob { job: JobId, wait: Duration },
     /// Jobs, oldest first, without their stages. Gives [`Response::Jobs`].
     ListJobs { after: Option<String>, limit: u32 },
-    /// Ends a job. The files that it has saved for good stay. Gives [`Response::Job`].
+    /// Ends a job. The files that it has saved for good stay. Gives [`Response::Job`], which is
+    /// still running if it has many paths to remove.
     CancelJob { job: JobId },
     /// The stages behind a file. Gives [`Response::Lineage`].
     Lineage { path: FilePath },

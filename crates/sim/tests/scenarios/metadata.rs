@@ -1,6 +1,6 @@
 //! Many files: a new leader that is told of them all, their removal, and what is left of them.
 
-use regrow_core::{ByteCount, JobState, Mapping, Naming, Request, Response, StageSpec};
+use regrow_core::{ByteCount, JobState, Keep, Mapping, Naming, Request, Response, StageSpec};
 use regrow_sim::{Config, Work, World, input, stage};
 
 use crate::rig::*;
@@ -52,6 +52,25 @@ fn a_task_that_is_running_when_the_leader_is_lost_is_not_started_over() {
 
     assert_eq!(world.await_job(job).state, JobState::Succeeded);
     assert!(world.now() - start < SECOND * 10);
+}
+
+#[test]
+fn a_job_with_many_paths_to_remove_ends_in_steps_and_once_they_are_gone_whoever_leads() {
+    let mut world = World::new(Config { is_thorough: false, ..without_cuts() });
+    run(&mut world, vec![stage("trial", 1, WORK, vec![])]);
+    let temporary = StageSpec { keep: Some(Keep::UntilJobEnds), ..many_files("/many") };
+    let endless = stage("endless", 1, Work { time: SECOND * 3000, ..WORK }, vec![]);
+    let job = world.submit(vec![temporary, endless]);
+    world.pass(SECOND * 30);
+    let first = "/many/part-00000-00000";
+    world.stat(first).unwrap();
+
+    let Ok(Response::Job(info)) = world.ask(&Request::CancelJob { job }) else { panic!() };
+    assert_eq!(info.state, JobState::Running, "all its paths went in one batch");
+    world.lose_leader(SECOND);
+    assert_eq!(world.await_job(job).state, JobState::Cancelled);
+    assert!(world.stat(first).is_err());
+    world.assert_all_is_collected();
 }
 
 #[test]
