@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use openraft::ChangeMembers;
 use regrow_core::{ClusterId, Error, ErrorKind, Result, Settings};
 use regrow_proto::{
-    admin::{AdminAnswer, AdminRequest},
+    admin::{AdminAnswer, AdminRequest, CoordinatorStatus},
     control,
 };
 
@@ -29,19 +29,20 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const COORDINATORS_MAX: usize = 9;
 
 pub(crate) async fn carry_out(node: Arc<Node>, request: AdminRequest) -> AdminAnswer {
+    let change = async |old, new| change(&node, &request, old, new).await.map(Some);
     let command = async {
         match &request {
-            AdminRequest::Describe => Ok(()),
+            AdminRequest::Describe => Ok(None),
             AdminRequest::Create { coordinators, settings } => {
-                create(&node, &request, coordinators.iter().cloned().collect(), settings).await
+                let addresses = coordinators.iter().cloned().collect();
+                create(&node, &request, addresses, settings).await.map(|()| None)
             }
-            AdminRequest::Add { address } => change(&node, &request, None, Some(address)).await,
-            AdminRequest::Remove { address } => change(&node, &request, Some(address), None).await,
-            AdminRequest::Replace { old, new } => {
-                change(&node, &request, Some(old), Some(new)).await
-            }
+            AdminRequest::Add { address } => change(None, Some(address)).await,
+            AdminRequest::Remove { address } => change(Some(address), None).await,
+            AdminRequest::Replace { old, new } => change(Some(old), Some(new)).await,
             AdminRequest::ForceStart => {
-                admission::force_start(&node).await.map_err(|why| ErrorKind::Failed.because(why))
+                let forced = admission::force_start(&node).await;
+                forced.map(|()| None).map_err(|why| ErrorKind::Failed.because(why))
             }
         }
     };
@@ -49,8 +50,10 @@ pub(crate) async fn carry_out(node: Arc<Node>, request: AdminRequest) -> AdminAn
         Some(what) => try_again(format!("{} is waiting for {what}", node.address)),
         None => try_again("the coordinators are not done yet"),
     };
-    tokio::time::timeout(COMMAND_DEADLINE, command).await.map_err(late)??;
-    Ok(node.status())
+    let changed_to = tokio::time::timeout(COMMAND_DEADLINE, command).await.map_err(late)??;
+    // This coordinator may not have heard of the change yet, and the caller acts on the answer.
+    let status = node.status();
+    Ok(CoordinatorStatus { members: changed_to.unwrap_or(status.members), ..status })
 }
 
 /// Returns once the cluster has a leader that answers.
@@ -76,7 +79,7 @@ async fn create(
     match addresses.first().filter(|first| **first != node.address) {
         _ if node.last_entry().is_some() => check_same_members(&node.standing(), &addresses)?,
         // One of them does it, so that two requests at once cannot make two clusters.
-        Some(first) => pass_on(node, first, request).await?,
+        Some(first) => pass_on(node, first, request).await.map(drop)?,
         None => found(node, &addresses, settings).await?,
     }
     // Asked one by one and each for ever, so that a dead one does not slow the rest.
@@ -125,13 +128,13 @@ fn check_same_members(standing: &Standing, addresses: &BTreeSet<String>) -> Resu
     )))
 }
 
-/// Brings `new` up to date as a learner, then swaps it for `old` among the voters.
+/// Brings `new` up to date as a learner, then swaps it for `old` among the voters, which it gives.
 async fn change(
     node: &Node,
     request: &AdminRequest,
     old: Option<&String>,
     new: Option<&String>,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     if old == new {
         return Err(ErrorKind::Invalid.because(
             "a coordinator at the same address needs no replacing: start it, and it catches up",
@@ -163,7 +166,7 @@ async fn change(
         raft.change_membership(removal, false).await.map_err(try_again)?;
     }
     tracing::info!(?voters, "the coordinators have changed");
-    Ok(())
+    Ok(voters.into_iter().collect())
 }
 
 async fn teach(node: &Node, raft: &Raft, address: &str) -> Result<()> {
@@ -199,11 +202,15 @@ async fn check_majority(node: &Node, voters: &BTreeSet<String>) -> Result<()> {
     )))
 }
 
-async fn pass_on(node: &Node, address: &str, request: &AdminRequest) -> Result<()> {
+/// Gives the voters, as the coordinator at `address` then knows them.
+async fn pass_on(node: &Node, address: &str, request: &AdminRequest) -> Result<Vec<String>> {
     let mut client = control::connect(address, &node.token)
         .map_err(|_| ErrorKind::Invalid.because(format!("{address:?} is not a host:port")))?;
     let answer = client.admin(request.clone()).await;
-    answer.map_err(|status| unreachable(address, &status))?.into_inner().map(drop)
+    answer
+        .map_err(|status| unreachable(address, &status))?
+        .into_inner()
+        .map(|status| status.members)
 }
 
 fn unreachable(address: &str, status: &tonic::Status) -> Error {
