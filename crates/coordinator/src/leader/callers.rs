@@ -16,6 +16,8 @@ use regrow_proto::control::{Answer, Commands, Reports};
 use tokio::sync::{mpsc, mpsc::error::SendTimeoutError, oneshot};
 use tonic::{Status, Streaming};
 
+use super::cover::Cover;
+
 const QUEUED_INPUTS_MAX: usize = 4096;
 /// How long a call may wait for room in the queue.
 const QUEUE_DEADLINE: Duration = Duration::from_secs(10);
@@ -34,6 +36,7 @@ pub(crate) struct Inbox {
     /// for each answer, was most of what a large cluster cost the leader.
     heartbeats: Arc<Mutex<Vec<Input>>>,
     sessions_opened: Arc<AtomicU64>,
+    pub(super) cover: Cover,
 }
 
 /// A status means that the core was not asked.
@@ -51,13 +54,16 @@ pub(super) struct Session {
     messages: mpsc::Sender<Result<Commands, Status>>,
     unsent: Commands,
     is_welcomed: bool,
+    /// Until its welcome has been sent.
+    cover: Option<Cover>,
     _stop_reading: oneshot::Sender<()>,
 }
 
 impl Inbox {
     pub(super) fn new() -> (Self, mpsc::Receiver<Input>) {
         let (inputs, queue) = mpsc::channel(QUEUED_INPUTS_MAX);
-        (Self { inputs, heartbeats: Arc::default(), sessions_opened: Arc::default() }, queue)
+        let (heartbeats, sessions_opened, cover) = Default::default();
+        (Self { inputs, heartbeats, sessions_opened, cover }, queue)
     }
 
     /// The core's answer, or none if this coordinator stopped leading first.
@@ -87,6 +93,7 @@ impl Inbox {
     }
 
     pub(super) fn take_heartbeats(&self) -> Vec<Input> {
+        self.cover.stand_down();
         std::mem::take(&mut self.heartbeats.lock())
     }
 
@@ -98,7 +105,8 @@ impl Inbox {
         let id = SessionId(self.sessions_opened.fetch_add(1, Ordering::Relaxed));
         let (messages, commands) = mpsc::channel(UNREAD_MESSAGES_MAX);
         let (_stop_reading, stopped) = oneshot::channel();
-        let session = Session { messages, unsent: Vec::new(), is_welcomed: false, _stop_reading };
+        let (unsent, cover) = (Vec::new(), Some(self.cover.clone()));
+        let session = Session { messages, unsent, is_welcomed: false, cover, _stop_reading };
         tokio::spawn(async move {
             let read = async {
                 self.inputs.send(Input::Opened(id, session)).await?;
@@ -226,6 +234,9 @@ impl Session {
                 self.messages.try_send(Ok(std::mem::take(&mut message))).ok()?;
                 bytes = 0;
             }
+        }
+        if let Some(cover) = self.cover.take_if(|_| self.is_welcomed) {
+            cover.add(&self.messages);
         }
         Some(())
     }

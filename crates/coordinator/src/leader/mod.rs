@@ -2,6 +2,7 @@
 
 mod callers;
 mod commit;
+mod cover;
 mod office;
 mod trace;
 mod watchdog;

@@ -114,7 +114,11 @@ impl<'a> Office<'a> {
                     in_flight = None;
                     self.release(group?);
                 }
-                _ = ticks.tick() => self.tick(has_room)?,
+                _ = ticks.tick() => {
+                    self.tick(has_room)?;
+                    // Slow ticks would otherwise follow each other, with no input in between.
+                    ticks.reset();
+                }
                 _ = inputs.recv_many(&mut arrived, INPUTS_PER_BATCH_MAX), if has_room => {
                     self.advance_clock();
                     arrived.drain(..).for_each(|input| self.take(input));

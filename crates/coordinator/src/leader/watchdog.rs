@@ -49,6 +49,9 @@ impl Watchdog {
         let (patience, mut stall) = (self.patience, Duration::ZERO);
         while stall < STALL_MAX {
             tokio::time::sleep(CHECK_INTERVAL).await;
+            if node.epoch() == Some(epoch) && node.is_in_touch() {
+                node.inbox.lock().iter().for_each(|inbox| inbox.cover.step_in());
+            }
             let lacks_majority = node.epoch() == Some(epoch) && !node.is_in_touch();
             let is_excused = pulse.0.swap(false, Ordering::Relaxed) || lacks_majority;
             stall = if is_excused { Duration::ZERO } else { stall + CHECK_INTERVAL };

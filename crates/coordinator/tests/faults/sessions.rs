@@ -1,9 +1,9 @@
 //! Workers' sessions.
 
-use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, sync::Arc};
+use std::{fs, io::Write, os::unix::fs::OpenOptionsExt, sync::Arc, time::Duration};
 
 use regrow_core::{ByteCount, Command, Epoch, Hello, Incarnation, Peer, Report, WorkerInfo};
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::timeout};
 use tokio_stream::wrappers::ReceiverStream;
 
 use crate::cluster::{Cluster, eventually};
@@ -70,10 +70,8 @@ async fn facts_are_traced_as_lines_of_json_with_the_time() {
     assert!(line["at_us"].as_u64().unwrap() > 1_000_000_000_000_000);
 }
 
-#[tokio::test]
-async fn a_leader_whose_core_hangs_is_replaced_and_can_lead_again_when_it_wakes() {
-    let mut cluster = Cluster::prepare(3).await;
-    // A core that has a fact to trace hangs for as long as its pipe is full.
+/// A core that has a fact to trace hangs for as long as its pipe is full.
+fn trace_into_pipes(cluster: &mut Cluster) -> Vec<fs::File> {
     let mut pipes = Vec::new();
     for config in &mut cluster.configs {
         let path = config.trace_file.insert(config.dir.with_extension("trace"));
@@ -83,6 +81,37 @@ async fn a_leader_whose_core_hangs_is_replaced_and_can_lead_again_when_it_wakes(
             options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path).unwrap(),
         );
     }
+    pipes
+}
+
+#[tokio::test]
+async fn a_worker_keeps_hearing_from_a_leader_whose_core_hangs_until_it_is_replaced() {
+    let mut cluster = Cluster::prepare(3).await;
+    let mut pipes = trace_into_pipes(&mut cluster);
+    cluster.create(3).await;
+    let [stuck, ..] = cluster.roles().await;
+    while pipes[stuck].write(b"\n").is_ok() {}
+    let (reports, queue) = mpsc::channel(1);
+    reports.send(vec![hello()]).await.unwrap();
+    let session = cluster.client(stuck).session(ReceiverStream::new(queue)).await;
+    let mut messages = session.unwrap().into_inner();
+    let mut next = async |patience| timeout(patience, messages.message()).await;
+
+    let welcome = next(Duration::from_secs(60)).await.unwrap().unwrap().unwrap();
+    assert!(matches!(welcome[..], [Command::Welcome { .. }]));
+    let mut answers = 0;
+    while let Ok(message) = next(Duration::from_secs(5)).await {
+        assert_eq!(message.unwrap().unwrap(), [Command::Alive]);
+        answers += 1;
+        assert!(answers < 200, "it still answers, and should have been replaced long ago");
+    }
+    assert!(answers > 0);
+}
+
+#[tokio::test]
+async fn a_leader_whose_core_hangs_is_replaced_and_can_lead_again_when_it_wakes() {
+    let mut cluster = Cluster::prepare(3).await;
+    let mut pipes = trace_into_pipes(&mut cluster);
     cluster.create(3).await;
     cluster.write(&[0, 1, 2], "before").await;
     let [stuck, second, third] = cluster.roles().await;

@@ -29,6 +29,11 @@ impl<T> Key<T> {
         [&self.bytes[..last], &[self.bytes[last] + 1]].concat()
     }
 
+    /// [`Self::end`], as the end of a range.
+    pub(super) fn after_all(self) -> Self {
+        Self { bytes: self.end(), ..self }
+    }
+
     /// The prefix of every key in this one's table.
     pub(crate) fn table(mut self) -> Self {
         self.bytes.truncate(1);
@@ -50,6 +55,11 @@ pub(crate) fn counters() -> Key<Counters> {
 
 pub(crate) fn name(path: &str) -> Key<NameRecord> {
     Key::new(b'N', &[path.as_bytes()])
+}
+
+/// The folder whose parts' paths start with `stem`, which ends with [`PART_PREFIX`].
+pub(crate) fn folder(stem: &str) -> Key<FolderRecord> {
+    Key::new(b'F', &[stem.as_bytes()])
 }
 
 pub(crate) fn recipe(id: RecipeId) -> Key<RecipeRecord> {
@@ -93,14 +103,18 @@ pub(crate) fn worker(name: &str) -> Key<WorkerRecord> {
     Key::new(b'W', &[name.as_bytes()])
 }
 
-/// How many checkpoints in an object are still needed.
-pub(crate) fn object(id: ObjectId) -> Key<u32> {
-    Key::new(b'O', &[&id.epoch.0.to_be_bytes(), &id.sequence.to_be_bytes()])
+/// The record that starts with the count of `first`.
+pub(super) fn objects(first: ObjectId) -> Key<ObjectCounts> {
+    Key::new(b'O', &[&first.epoch.0.to_be_bytes(), &first.sequence.to_be_bytes()])
 }
 
-/// The object whose key has this after its tag.
-pub(crate) fn object_of(untagged: &[u8]) -> ObjectId {
-    ObjectId { epoch: Epoch(number_at(untagged, 0)), sequence: number_at(untagged, 8) }
+pub(super) fn all_objects() -> Key<ObjectCounts> {
+    Key::new(b'O', &[])
+}
+
+/// The first object of the record that has this key.
+pub(super) fn object_of(key: &[u8]) -> ObjectId {
+    ObjectId { epoch: Epoch(number_at(key, 1)), sequence: number_at(key, 9) }
 }
 
 fn number_at(key: &[u8], at: usize) -> u64 {

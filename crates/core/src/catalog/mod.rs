@@ -4,6 +4,8 @@
 //! applied it. Nobody else can see them early, since actions wait for the log too.
 
 pub(crate) mod keys;
+mod names;
+mod objects;
 mod records;
 
 use std::{
@@ -13,10 +15,11 @@ use std::{
 };
 
 pub(crate) use keys::Key;
+pub(crate) use names::Name;
 pub(crate) use records::*;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Moment, Store, Write};
+use crate::{Moment, ObjectId, Store, Write};
 
 pub(crate) struct Catalog {
     store: Box<dyn Store>,
@@ -24,6 +27,8 @@ pub(crate) struct Catalog {
     /// The batch that writes go into now, and the last write to each key in it.
     batch: u64,
     written: Vec<Write>,
+    /// The records of objects that have changed since they were last written.
+    unsaved_objects: BTreeMap<ObjectId, ObjectCounts>,
     /// No entry of the expiry index is before this. It saves scanning over deleted entries.
     expired_through: Moment,
 }
@@ -50,6 +55,7 @@ impl Catalog {
             overlay: BTreeMap::new(),
             batch: 1,
             written: Vec::new(),
+            unsaved_objects: BTreeMap::new(),
             expired_through: Moment::default(),
         }
     }
@@ -114,6 +120,17 @@ impl Catalog {
         entries.into_iter().map(|(key, value)| (key[1..].to_vec(), decode(&value))).collect()
     }
 
+    /// Up to `limit` records from `start` until `end`, each with its whole key.
+    fn scan_between<T: DeserializeOwned>(
+        &self,
+        start: &Key<T>,
+        end: &Key<T>,
+        limit: usize,
+    ) -> Vec<(Vec<u8>, T)> {
+        let entries = self.scan_bytes(start.bytes.clone(), &end.bytes, limit);
+        entries.into_iter().map(|(key, value)| (key, decode(&value))).collect()
+    }
+
     /// Up to `limit` raw entries whose keys start with `prefix` and come after `after`.
     pub(crate) fn scan_raw<T>(
         &self,
@@ -168,11 +185,12 @@ impl Catalog {
     }
 
     pub(crate) fn has_writes(&self) -> bool {
-        !self.written.is_empty()
+        !self.written.is_empty() || !self.unsaved_objects.is_empty()
     }
 
     /// Closes the current batch, and gives its number and its writes.
     pub(crate) fn take_writes(&mut self) -> (u64, Vec<Write>) {
+        self.save_objects();
         self.batch += 1;
         (self.batch - 1, mem::take(&mut self.written))
     }

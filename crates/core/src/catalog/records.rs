@@ -1,6 +1,6 @@
 //! What the catalog stores. A change to any of these types is a change of [`FORMAT`].
 
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Write, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The version of the records and their keys.
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
@@ -34,6 +34,19 @@ pub(crate) struct NameRecord {
     pub(crate) file: FileId,
     pub(crate) size: ByteCount,
 }
+
+/// Stands for the [`NameRecord`]s of all a stage's parts. It exists while any of them has its path.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FolderRecord {
+    pub(crate) stage: StageId,
+    pub(crate) tasks: u32,
+    pub(crate) outputs: u32,
+}
+
+/// For each of [`OBJECTS_PER_RECORD`] objects that has checkpoints which are still needed: its place
+/// among them, and how many. In order of place.
+pub(crate) type ObjectCounts = Vec<(u8, u32)>;
+pub(crate) const OBJECTS_PER_RECORD: u64 = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RecipeRecord {
@@ -109,6 +122,23 @@ pub(crate) struct Program {
 
 /// What all the paths of a [`Naming::Folder`] have after the folder.
 pub(crate) const PART_PREFIX: &str = "/part-";
+/// A stage of fewer files is listed faster from their own records than from a [`FolderRecord`].
+const FOLDER_FILES_MIN: u32 = 8;
+/// With more tasks, the numbers in the paths differ in length and no longer sort as the tasks do.
+const FOLDER_TASKS_MAX: u32 = 100_000;
+
+/// The path of a part of a stage whose tasks have so many `outputs`. `stem` comes in pieces.
+pub(super) fn part_path(stem: &[&str], outputs: u32, file: FileId) -> String {
+    let length = stem.iter().map(|piece| piece.len()).sum::<usize>() + "00000-00000".len();
+    let mut path = String::with_capacity(length);
+    path.extend(stem.iter().copied());
+    let written = match outputs {
+        1 => write!(path, "{:05}", file.task),
+        _ => write!(path, "{:05}-{:05}", file.task, file.output),
+    };
+    written.expect("a string takes any text");
+    path
+}
 
 impl StagePlan {
     /// The program of a stage that is known to have tasks.
@@ -129,15 +159,21 @@ impl StagePlan {
         parents
     }
 
+    /// Its folder, if one [`FolderRecord`] stands for all its paths.
+    pub(crate) fn recorded_folder(&self) -> Option<&str> {
+        let suits = self.tasks <= FOLDER_TASKS_MAX && self.tasks * self.outputs >= FOLDER_FILES_MIN;
+        match &self.naming {
+            Naming::Folder(folder) if suits => Some(folder),
+            _ => None,
+        }
+    }
+
     /// The path that a file gets when it is saved.
     pub(crate) fn path_of(&self, file: FileId) -> Option<String> {
         let FileId { task, output, .. } = file;
         match &self.naming {
             Naming::Unnamed => None,
-            Naming::Folder(folder) if self.outputs == 1 => {
-                Some(format!("{folder}{PART_PREFIX}{task:05}"))
-            }
-            Naming::Folder(folder) => Some(format!("{folder}{PART_PREFIX}{task:05}-{output:05}")),
+            Naming::Folder(folder) => Some(part_path(&[folder, PART_PREFIX], self.outputs, file)),
             Naming::Paths(paths) => {
                 paths.get((task * self.outputs + output) as usize).map(FilePath::to_string)
             }

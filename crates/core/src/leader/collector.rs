@@ -119,7 +119,7 @@ impl Core {
         let Some(checkpoint) = self.graph.update(file, |file| file.checkpoint.take()) else {
             return;
         };
-        if self.catalog.count(keys::object(checkpoint.object), -1) == 0 {
+        if self.catalog.count_checkpoints(checkpoint.object, -1) == 0 {
             self.collector.delete_object(checkpoint.object);
         }
     }
@@ -146,7 +146,7 @@ impl Core {
         for object in objects {
             if object.epoch <= self.epoch
                 && !self.link.is_writing(object)
-                && self.catalog.get(&keys::object(object)).is_none()
+                && !self.catalog.has_object(object)
                 && self.catalog.get(&keys::ticket(object)).is_none()
             {
                 self.collector.delete_object(object);

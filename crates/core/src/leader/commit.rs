@@ -181,7 +181,7 @@ impl Core {
         let stage = &mut self.graph[task.stage];
         stage.save_task(task.index, record);
         stage.changed_at = self.now;
-        (0..record.outputs.len() as u32).for_each(|output| self.add_name(task.output(output)));
+        self.add_names(task);
     }
 
     /// Tells the tasks that read a file that it is saved, and queues those that now have all theirs.

@@ -57,7 +57,7 @@ impl Core {
                 let stays = |holder: &SessionId| self.workers[*holder].drain.is_none();
                 self.graph.is_live(id) && !file.is_durable() && !file.holders.iter().any(stays)
             };
-            let left: Vec<_> = worker.copies.iter().copied().filter(is_only_here).collect();
+            let left: Vec<_> = worker.copies.iter().filter(is_only_here).collect();
             let is_done = left.is_empty() && worker.attempts.is_empty() && worker.held.is_empty();
             if is_done && worker.is_inventory_taken && !self.workers.may_yet_report() {
                 self.retire(session);

@@ -163,7 +163,7 @@ impl Core {
         let in_use: FxHashSet<_> =
             tasks.flat_map(|task| self.graph[task.stage].plan.inputs_of(task.index)).collect();
         let (mut candidates, mut leaving) = (Vec::new(), ByteCount::ZERO);
-        for &file in worker.copies.iter().filter(|file| !in_use.contains(file)) {
+        for file in worker.copies.iter().filter(|file| !in_use.contains(file)) {
             match self.cost_of_evicting(file) {
                 Some(cost) => candidates.push((cost, self.turn_to_go(file, cost), file)),
                 None => leaving += footprint(self.graph[file].content.size),

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{Core, Timer, results::outputs_of};
 use crate::{
     ByteCount, ByteRate, Checkpoint, Command, Compression, Fact, FileId, FileRef, JobId, Moment,
-    ObjectId, SessionId, Settings, TaskId, catalog::keys,
+    ObjectId, SessionId, Settings, TaskId,
 };
 
 /// The next uploads start when those under way have less than this left, so that the link neither
@@ -246,7 +246,7 @@ impl Core {
         if checkpoints.is_none() {
             self.collector.suspect_orphans(self.now);
         }
-        if self.catalog.get(&keys::object(object)).is_none() {
+        if !self.catalog.has_object(object) {
             self.collector.delete_object(object);
         }
         if let Reason::Cut(job) = upload.reason {
@@ -259,7 +259,7 @@ impl Core {
     pub(super) fn record_checkpoint(&mut self, file: FileId, checkpoint: Checkpoint) {
         let was_available = self.graph[file].is_available();
         self.graph.update(file, |file| file.checkpoint = Some(Box::new(checkpoint)));
-        self.catalog.count(keys::object(checkpoint.object), 1);
+        self.catalog.count_checkpoints(checkpoint.object, 1);
         self.announce(Fact::Durable { file });
         self.checkpointer.has_new_checkpoints = true;
         self.collector.review(file.stage);

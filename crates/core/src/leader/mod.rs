@@ -13,6 +13,7 @@ mod drain;
 mod endings;
 mod eviction;
 mod explain;
+mod file_set;
 mod inventory;
 mod jobs;
 mod link;

@@ -6,7 +6,8 @@ use super::{
 };
 use crate::{
     Entry, Error, ErrorKind, FileId, FileInfo, FilePath, Naming, Page, Response, Result, StageId,
-    catalog::{NameRecord, PART_PREFIX, keys},
+    TaskId,
+    catalog::{FolderRecord, Name, NameRecord, PART_PREFIX, keys},
 };
 
 /// What a stage's outputs reserve until it ends: each whole path, or the start of all of them.
@@ -16,6 +17,11 @@ pub(super) fn claims_of(naming: &Naming) -> Vec<Claim> {
         Naming::Folder(folder) => vec![Claim::Prefix(format!("{folder}{PART_PREFIX}"))],
         Naming::Paths(paths) => paths.iter().map(|path| Claim::Path(path.to_string())).collect(),
     }
+}
+
+/// As [`FilePath::is_internal`], and for a prefix too.
+pub(super) fn is_internal(path: &str) -> bool {
+    path.starts_with("/.")
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,35 +68,41 @@ impl Claims {
 /// string sorts before the second. The store is slow to step over keys that were just deleted, so
 /// starting each page from the top would make a large removal quadratic.
 #[derive(Default)]
-pub(super) struct Removals(Vec<(String, FilePath)>);
+pub(super) struct Removals(Vec<(String, String)>);
 
 impl Removals {
     const PREFIXES_MAX: usize = 16;
 
-    fn take(&mut self, prefix: &str) -> Option<FilePath> {
+    fn take(&mut self, prefix: &str) -> Option<String> {
         let at = self.0.iter().position(|(removing, _)| removing == prefix)?;
         Some(self.0.remove(at).1)
     }
 
-    fn note(&mut self, prefix: &str, last_removed: FilePath) {
+    fn note(&mut self, prefix: &str, last_removed: String) {
         if self.0.len() == Self::PREFIXES_MAX {
             self.0.remove(0);
         }
         self.0.push((prefix.to_owned(), last_removed));
     }
 
-    fn on_new_path(&mut self, path: &str) {
-        self.0.retain(|(prefix, last)| !path.starts_with(prefix) || path > last.as_str());
+    /// There are new paths, which all start with `start`.
+    fn on_new_paths(&mut self, start: &str) {
+        let overlaps = |prefix: &str| start.starts_with(prefix) || prefix.starts_with(start);
+        self.0.retain(|(prefix, last)| start > last.as_str() || !overlaps(prefix));
     }
 }
 
 impl Core {
     /// The file that a path names, made resident.
     pub(super) fn resolve(&mut self, path: &FilePath) -> Result<FileId> {
-        let record = self.catalog.get(&keys::name(path.as_str()));
-        let NameRecord { file, .. } = record.ok_or_else(|| self.not_found(path))?;
+        self.file_at(path.as_str()).ok_or_else(|| self.not_found(path))
+    }
+
+    fn file_at(&mut self, path: &str) -> Option<FileId> {
+        let file = self.catalog.candidate_for(path)?;
         assert!(self.load(file.stage), "{path} names {file}, whose stage was collected");
-        Ok(file)
+        let is_named = self.graph.file(file)?.is_named;
+        (is_named && self.graph[file.stage].plan.path_of(file)? == path).then_some(file)
     }
 
     pub(super) fn writer_of(&self, path: &FilePath) -> Option<StageId> {
@@ -107,11 +119,11 @@ impl Core {
     }
 
     /// Refuses a claim on a path that exists, or that a running job will write.
-    pub(super) fn check_free(&self, claim: &Claim) -> Result<()> {
+    pub(super) fn check_free(&mut self, claim: &Claim) -> Result<()> {
         let (text, taken) = match claim {
-            Claim::Path(path) => (path, self.catalog.get(&keys::name(path)).map(|_| path.clone())),
+            Claim::Path(path) => (path, self.file_at(path).map(|_| path.clone())),
             Claim::Prefix(prefix) => {
-                (prefix, self.names(prefix, None, 1).pop().map(|(path, _)| path.to_string()))
+                (prefix, self.names(prefix, None, 1).pop().map(|(path, _)| path))
             }
         };
         if let Some(path) = taken {
@@ -127,23 +139,19 @@ impl Core {
         }
     }
 
-    pub(super) fn names(
-        &self,
-        prefix: &str,
-        after: Option<&str>,
-        limit: usize,
-    ) -> Vec<(FilePath, NameRecord)> {
-        let found = self.catalog.scan(&keys::name(prefix), after.map(keys::name).as_ref(), limit);
-        let path = |key| FilePath::try_from(String::from_utf8(key).ok()?).ok();
-        let named = |(key, record)| (path(key).expect("only paths are names"), record);
-        found.into_iter().map(named).collect()
+    pub(super) fn names(&mut self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<Name> {
+        self.graph.save_fates(&mut self.catalog);
+        self.catalog.names(prefix, after, limit)
     }
 
-    pub(super) fn list(&self, prefix: &str, after: Option<&str>, limit: u32) -> Page<Entry> {
-        let names = self.names(prefix, after, page_size(limit)).into_iter();
-        let entries = names.map(|(path, record)| Entry { path, size: record.size }).collect();
+    pub(super) fn list(&mut self, prefix: &str, after: Option<&str>, limit: u32) -> Page<Entry> {
+        let entry = |(path, record): Name| Entry {
+            path: path.try_into().expect("only paths are names"),
+            size: record.size,
+        };
+        let entries = self.names(prefix, after, page_size(limit)).into_iter().map(entry).collect();
         let mut page = page(entries, limit, |entry| entry.path.to_string());
-        if !prefix.starts_with("/.") {
+        if !is_internal(prefix) {
             page.items.retain(|entry| !entry.path.is_internal());
         }
         page
@@ -173,12 +181,12 @@ impl Core {
 
     pub(super) fn remove_prefix(&mut self, prefix: &str, limit: u32) -> Result<Response> {
         let names_bucket = prefix.strip_prefix('/').is_some_and(|rest| !rest.is_empty());
-        if !names_bucket || prefix.starts_with("/.") {
+        if !names_bucket || is_internal(prefix) {
             let why = format!("{prefix:?} is not a prefix within a bucket, such as /bucket/");
             return Err(ErrorKind::Invalid.because(why));
         }
         let after = self.removals.take(prefix);
-        let names = self.names(prefix, after.as_ref().map(FilePath::as_str), page_size(limit));
+        let names = self.names(prefix, after.as_deref(), page_size(limit));
         if let Some((last, _)) = names.get(page_size(limit) - 1) {
             self.removals.note(prefix, last.clone());
         }
@@ -189,22 +197,38 @@ impl Core {
         Ok(Response::Removed { count: names.len() as u32, more: names.len() == page_size(limit) })
     }
 
-    /// Gives a file that has just been saved its path, if its stage has paths.
-    pub(super) fn add_name(&mut self, file: FileId) {
-        if let Some(path) = self.graph[file.stage].plan.path_of(file) {
+    /// Gives the outputs of a task that has just been saved their paths, if its stage has paths.
+    pub(super) fn add_names(&mut self, task: TaskId) {
+        let stage = &self.graph[task.stage];
+        let (tasks, outputs) = (stage.plan.tasks, stage.plan.outputs);
+        if let Some(folder) = stage.plan.recorded_folder() {
+            if stage.tally.named == u64::from(outputs) {
+                let record = FolderRecord { stage: task.stage, tasks, outputs };
+                self.catalog.put(keys::folder(&format!("{folder}{PART_PREFIX}")), &record);
+            }
+            return self.removals.on_new_paths(folder);
+        }
+        for file in (0..outputs).map(|output| task.output(output)) {
+            let Some(path) = stage.plan.path_of(file) else { return };
             let record = NameRecord { file, size: self.graph[file].content.size };
             self.catalog.put(keys::name(&path), &record);
-            self.removals.on_new_path(&path);
+            self.removals.on_new_paths(&path);
         }
     }
 
     /// Removes a name, never a dependency (rule 3).
     pub(super) fn remove_name(&mut self, file: FileId) {
-        let path = self.graph[file.stage].plan.path_of(file).expect("a named file has a path");
-        self.catalog.delete(keys::name(&path));
         self.graph.update(file, |file| file.is_named = false);
+        let stage = &self.graph[file.stage];
+        let path = || stage.plan.path_of(file).expect("a named file has a path");
+        match stage.plan.recorded_folder() {
+            Some(_) if stage.tally.named > 0 => {}
+            Some(folder) => self.catalog.delete(keys::folder(&format!("{folder}{PART_PREFIX}"))),
+            None => self.catalog.delete(keys::name(&path())),
+        }
         if self.graph[file].readers > 0 {
-            self.fail_reads(file, &ErrorKind::NotFound.because(format!("{path} has been removed")));
+            let why = format!("{} has been removed", path());
+            self.fail_reads(file, &ErrorKind::NotFound.because(why));
         }
         self.on_unwanted(file);
         self.collector.review(file.stage);

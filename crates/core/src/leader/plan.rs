@@ -7,7 +7,7 @@ use std::{
 
 use super::{
     Core,
-    namespace::{Claim, Claims, claims_of},
+    namespace::{Claim, Claims, claims_of, is_internal},
 };
 use crate::{
     ContentHash, Error, ErrorKind, FileId, FilePath, InputSource, JobId, JobSpec, Keep, Mapping,
@@ -160,7 +160,7 @@ impl Core {
         require(names.len() as u64 <= INPUTS_PER_TASK_MAX, || {
             format!("more than 100,000 paths start with {prefix}")
         })?;
-        names.retain(|(path, _)| !path.is_internal());
+        names.retain(|(path, _)| !is_internal(path));
         if names.is_empty() {
             return Err(ErrorKind::NotFound.because(format!("no path starts with {prefix}")));
         }

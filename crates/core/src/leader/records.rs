@@ -5,8 +5,7 @@
 
 use super::{Core, requests::page};
 use crate::{
-    ErrorKind, FileId, FileRef, ObjectId, Page, RecordedCheckpoint, Request, Response, Result,
-    StageId,
+    ErrorKind, FileId, FileRef, Page, RecordedCheckpoint, Request, Response, Result, StageId,
     catalog::{Fates, TaskRecord, decode, keys, keys::StagePart},
 };
 
@@ -30,7 +29,7 @@ impl Core {
                 let id = FileId { output, ..first };
                 items.extend(fate.checkpoint.map(|checkpoint| RecordedCheckpoint {
                     file: FileRef { id, content: outputs[output as usize] },
-                    is_counted: self.catalog.get(&keys::object(checkpoint.object)).is_some(),
+                    is_counted: self.catalog.has_object(checkpoint.object),
                     checkpoint,
                 }));
             }
@@ -39,14 +38,12 @@ impl Core {
         Ok(Response::Checkpoints(Page { items, next }))
     }
 
-    pub(super) fn list_objects(&self, after: Option<&str>) -> Result<Response> {
+    pub(super) fn list_objects(&mut self, after: Option<&str>) -> Result<Response> {
         let after = after.map(str::parse).transpose();
         let after =
             after.map_err(|_| ErrorKind::Invalid.because("`after` is not an object's id"))?;
-        let table = keys::object(ObjectId { epoch: self.epoch, sequence: 0 }).table();
         let limit = Request::PAGE_ITEMS_MAX;
-        let found = self.catalog.scan(&table, after.map(keys::object).as_ref(), limit as usize);
-        let counts = found.into_iter().map(|(key, count)| (keys::object_of(&key), count)).collect();
+        let counts = self.catalog.objects(after, limit as usize);
         Ok(Response::Objects(page(counts, limit, |(object, _)| object.to_string())))
     }
 }

@@ -15,6 +15,10 @@ use super::{
 };
 use crate::{ErrorKind, FileId, Purpose, SessionId, TaskId, graph::File};
 
+/// The most files whose ancestors are sheltered at once. It only saves time, and when a whole large
+/// cluster was late together, a walk from all its copies stopped the leader for seconds.
+pub(super) const SHELTERED_FILES_MAX: usize = 16_384;
+
 impl Core {
     /// Has a file regrown. The caller counts among its readers.
     pub(super) fn want(&mut self, file: FileId, urgency: Urgency) {
@@ -73,7 +77,8 @@ impl Core {
         };
         let may_be_wanted =
             |&id: &FileId| self.graph.is_live(id) && self.graph[id.stage].status.has_lineage;
-        let needed = self.graph.needed_for(files.iter().copied().filter(may_be_wanted), survives);
+        let files = files.iter().copied().filter(may_be_wanted).take(SHELTERED_FILES_MAX);
+        let needed = self.graph.needed_for(files, survives);
         for (stage, tasks) in needed {
             let plan = self.graph[stage].plan.clone();
             for input in tasks.into_iter().flat_map(|task| plan.inputs_of(task)) {

@@ -7,17 +7,19 @@ use std::{
     time::Duration,
 };
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use super::{
     Core,
     drain::Drain,
     eviction::{Cached, Shortage},
+    file_set::FileSet,
     racks::Racks,
+    recovery::SHELTERED_FILES_MAX,
     runs::Rank,
 };
 use crate::{
-    Action, AttemptId, ByteCount, Command, Fact, FileId, Hello, Moment, Report, SessionId, TaskId,
+    Action, AttemptId, ByteCount, Command, Fact, Hello, Moment, Report, SessionId, TaskId,
     WorkerInfo,
     catalog::{Catalog, Standing, WorkerRecord, keys},
 };
@@ -74,7 +76,7 @@ pub(super) struct Worker {
     /// None of it is.
     pub(super) is_inventory_taken: bool,
     pub(super) memory_used: ByteCount,
-    pub(super) copies: FxHashSet<FileId>,
+    pub(super) copies: FileSet,
     pub(super) copy_bytes: ByteCount,
     /// Those that were deleted or durable, with nobody waiting for them, when last looked at.
     pub(super) cached: Cached,
@@ -182,7 +184,7 @@ impl Worker {
             has_sent_inventory: false,
             is_inventory_taken: false,
             memory_used: ByteCount::ZERO,
-            copies: FxHashSet::default(),
+            copies: FileSet::default(),
             copy_bytes: ByteCount::ZERO,
             cached: Cached::default(),
             attempts: Vec::new(),
@@ -344,7 +346,8 @@ impl Core {
         let late: Vec<_> = self.workers.iter().filter(|(_, worker)| is_late(worker)).collect();
         if late.iter().any(|(_, it)| periods(it.silence) > periods(it.silence.saturating_sub(gap)))
         {
-            let files: Vec<_> = late.iter().flat_map(|(_, it)| it.copies.iter().copied()).collect();
+            let files = late.iter().flat_map(|(_, it)| it.copies.iter());
+            let files: Vec<_> = files.take(SHELTERED_FILES_MAX).collect();
             let sessions: Vec<_> = late.iter().map(|&(session, _)| session).collect();
             self.shelter_ancestors(&files, &sessions);
         }
@@ -398,7 +401,7 @@ impl Core {
         self.workers.members.get_mut(name).expect("the worker has joined").session = None;
         self.stop_expecting(name);
         let mut files_lost = 0;
-        for file in worker.copies {
+        for file in worker.copies.iter() {
             self.forget_holder(session, file);
             if self.graph.is_live(file) && !self.graph[file].is_available() {
                 files_lost += 1;

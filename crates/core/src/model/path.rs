@@ -11,7 +11,6 @@ pub const PROGRAMS_BUCKET: &str = ".programs";
 /// Holds the runtime files that tasks opened, and the lists of them, by [`ContentHash`].
 pub const RUNTIME_BUCKET: &str = ".runtime";
 
-const PATH_BYTES_MAX: usize = 1024;
 const BUCKET_BYTES_MAX: usize = 63;
 
 /// A well-formed path. It has a bucket and a key, and no part of it is empty, `.` or `..`.
@@ -20,6 +19,8 @@ const BUCKET_BYTES_MAX: usize = 63;
 pub struct FilePath(String);
 
 impl FilePath {
+    pub(crate) const BYTES_MAX: usize = 1024;
+
     /// Where the program file with this hash is kept.
     pub fn of_program(hash: ContentHash) -> Self {
         Self(format!("/{PROGRAMS_BUCKET}/{hash}"))
@@ -55,7 +56,7 @@ fn flaw(path: &str) -> Option<&'static str> {
     let Some(rest) = path.strip_prefix('/') else { return Some("it must start with /") };
     let Some((bucket, key)) = rest.split_once('/') else { return Some("it has no key") };
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-    if path.len() > PATH_BYTES_MAX {
+    if path.len() > FilePath::BYTES_MAX {
         Some("it is longer than 1,024 bytes")
     } else if rest.split('/').any(|part| matches!(part, "" | "." | "..")) {
         Some("no part of it may be empty, `.` or `..`")

@@ -12,6 +12,7 @@ mod leader;
 mod lifetimes;
 mod memory;
 mod metadata;
+mod names;
 mod recipes;
 mod recovery;
 mod rig;
