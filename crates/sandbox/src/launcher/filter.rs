@@ -1,11 +1,12 @@
 //! Seccomp filters: a small builder, and the filter that every task has.
 //!
-//! The builder is our own because a pinned task installs its filter at every launch, and the
+//! The builder is our own because a pinned process that gets a stream installs a filter, and the
 //! kernel's cost grows with the program's length: this one spends one instruction on a call.
 
 use std::io;
 
 use libc::{sock_filter, sock_fprog};
+use rustix::process::Pid;
 
 use crate::error::checked;
 
@@ -63,11 +64,17 @@ pub(super) fn for_every_task() -> Vec<sock_filter> {
         .otherwise(ALLOW)
 }
 
-/// A task with no tracer adds this. The memory of such files would count towards no limit.
-pub(super) fn for_an_unpinned_task() -> Vec<sock_filter> {
-    Filter::new()
-        .calls(&[libc::SYS_memfd_create, libc::SYS_memfd_secret], NO_SUCH_CALL)
-        .otherwise(ALLOW)
+/// How the spawner's filter starts. The rules for its kind of task follow.
+pub(super) fn for_the_spawner(thread: Pid, calls: &[i64], pass: u64) -> Filter {
+    // The thread's id is one more name for the launcher.
+    let thread = thread.as_raw_pid() as u32;
+    let filter = Filter::new().call_with(libc::SYS_prlimit64, 0, &[thread], NOT_PERMITTED);
+    calls.iter().fold(filter, |filter, &call| filter.call_with_exactly(call, 4, pass, ALLOW))
+}
+
+/// The memory of such files would count towards no limit.
+pub(super) fn for_an_unpinned_task(filter: Filter) -> Vec<sock_filter> {
+    filter.calls(&[libc::SYS_memfd_create, libc::SYS_memfd_secret], NO_SUCH_CALL).otherwise(ALLOW)
 }
 
 /// Rules, of which the first that matches decides.
@@ -96,6 +103,20 @@ impl Filter {
         self.0.push(load(ARGUMENTS_OFFSET + 8 * index));
         self.any_of(values.iter().copied(), action);
         self.0.push(load(NUMBER_OFFSET));
+        self
+    }
+
+    /// Matches `call` if the whole argument at `index` is `value`.
+    fn call_with_exactly(mut self, call: i64, index: u32, value: u64, action: u32) -> Self {
+        self.0.extend([
+            jump(libc::BPF_JEQ, call as u32, 0, 6),
+            load(ARGUMENTS_OFFSET + 8 * index),
+            jump(libc::BPF_JEQ, value as u32, 0, 3),
+            load(ARGUMENTS_OFFSET + 8 * index + 4),
+            jump(libc::BPF_JEQ, (value >> 32) as u32, 0, 1),
+            decide(action),
+            load(NUMBER_OFFSET),
+        ]);
         self
     }
 

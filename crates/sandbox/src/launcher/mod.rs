@@ -1,5 +1,4 @@
-//! The launcher: a single-threaded process that is process 1 of its own namespaces and runs one
-//! task after another in them.
+//! The launcher: process 1 of its own namespaces, which runs one task after another in them.
 //!
 //! Namespaces and the root folder are made once, since making them costs more than a small task.
 //! Between tasks every other process is killed, and what else a task could leave behind in a
@@ -8,6 +7,7 @@
 pub(crate) mod child;
 pub(crate) mod filter;
 mod root;
+pub(crate) mod spawner;
 mod usage;
 pub(crate) mod watch;
 
@@ -27,7 +27,11 @@ use rustix::{
 };
 
 pub(crate) use self::root::{MOUNT_POINT, Root, outside, system_runtime, under};
-use self::watch::{Event, Halt, Watch};
+use self::{
+    child::Child,
+    spawner::Spawner,
+    watch::{Event, Halt, Watch},
+};
 use crate::{
     Exit, RuntimeUse, Spec,
     error::{Context, checked},
@@ -69,27 +73,29 @@ fn serve(socket: &UnixStream) -> io::Result<()> {
     let prepared = prepare(socket, &shape);
     let ready: Ready = prepared.as_ref().map(drop).map_err(ToString::to_string);
     wire::send(socket, &ready)?;
-    let mut root = prepared?;
+    let (mut root, mut spawner) = prepared?;
     loop {
         // Any other request was meant for a task that has ended meanwhile.
         if let Request::Run(spec) = wire::receive(socket)? {
-            let ended: Ended = run(socket, &mut root, &spec).map_err(|error| error.to_string());
+            let ended: Ended =
+                run(socket, &mut root, &mut spawner, &spec).map_err(|error| error.to_string());
             wire::send(socket, &ended)?;
         }
     }
 }
 
-fn prepare(socket: &UnixStream, shape: &Shape) -> io::Result<Root> {
+fn prepare(socket: &UnixStream, shape: &Shape) -> io::Result<(Root, Spawner)> {
     rustix::thread::set_name(NAME)?;
     enter_namespaces()?;
     let root = Root::build(shape)?;
     child::prepare_inheritance()?;
     filter::install(&filter::for_every_task()).context("install a seccomp filter")?;
     watch::prepare(socket)?;
-    if shape.pinned {
-        tracer::prepare()?;
-    }
-    Ok(root)
+    let spawner = match shape.pinned {
+        true => tracer::prepare()?,
+        false => Spawner::start(filter::for_an_unpinned_task)?,
+    };
+    Ok((root, spawner))
 }
 
 /// Returns in a new process, which is process 1. The calling process only waits for that one.
@@ -117,25 +123,30 @@ fn enter_namespaces() -> io::Result<()> {
     rustix::system::sethostname(b"regrow").context("set the host name")
 }
 
-fn run(socket: &UnixStream, root: &mut Root, spec: &Spec) -> io::Result<Exit> {
+fn run(
+    socket: &UnixStream,
+    root: &mut Root,
+    spawner: &mut Spawner,
+    spec: &Spec,
+) -> io::Result<Exit> {
     root.attach(spec)?;
     let mut watch = Watch::start(socket, spec.limits)?;
     let mut runtime = RuntimeUse::default();
     let Err(halt) = match &spec.pins {
-        Some(pins) => tracer::run(spec, pins, root, &mut watch, &mut runtime),
-        None => run_unpinned(spec, &mut watch),
+        Some(pins) => tracer::run(spec, pins, root, spawner, &mut watch, &mut runtime),
+        None => run_unpinned(spec, spawner, &mut watch),
     };
     let run_time = watch.run_time();
     watch::kill_all();
+    spawner.finish(watch.stderr());
     match halt {
         Halt::Ended(status) => Ok(Exit { status, run_time, stderr: watch.stderr_tail()?, runtime }),
         Halt::Failed(error) => Err(error),
     }
 }
 
-fn run_unpinned(spec: &Spec, watch: &mut Watch) -> Result<Infallible, Halt> {
-    let first =
-        child::spawn(spec, watch.stderr(), || filter::install(&filter::for_an_unpinned_task()))?;
+fn run_unpinned(spec: &Spec, spawner: &mut Spawner, watch: &mut Watch) -> Result<Infallible, Halt> {
+    let first = spawner.spawn(Child::new(spec, watch.stderr())?)?;
     loop {
         match watch.next()? {
             Event::Child(process, status) if process == first => {

@@ -26,7 +26,7 @@ const UNTOUCHED: &[i64] = &[
     SYS_prlimit64, SYS_getrlimit, SYS_setrlimit, SYS_sched_get_priority_min,
     SYS_sched_get_priority_max, SYS_arch_prctl, SYS_set_tid_address, SYS_set_robust_list,
     SYS_epoll_create, SYS_epoll_create1, SYS_getsockname, SYS_getpeername, SYS_seccomp,
-    SYS_listen,
+    SYS_listen, SYS_exit_group,
 ];
 
 /// On a plain file these too can run untouched. They are trapped only once a process has a stream:
@@ -49,7 +49,7 @@ const TRAPPED: &[i64] = &[
     SYS_pipe, SYS_pipe2, SYS_socketpair, SYS_eventfd, SYS_eventfd2,
     SYS_bind, SYS_connect, SYS_accept, SYS_accept4,
     SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait,
-    SYS_clone, SYS_fork, SYS_vfork, SYS_execve, SYS_exit, SYS_exit_group, SYS_wait4, SYS_waitid,
+    SYS_clone, SYS_fork, SYS_vfork, SYS_execve, SYS_exit, SYS_wait4, SYS_waitid,
     SYS_kill, SYS_tkill, SYS_tgkill, SYS_pause, SYS_rt_sigsuspend, SYS_rt_sigtimedwait,
 ];
 
@@ -65,11 +65,11 @@ const GET_ATTRIBUTE: &[i64] = &[
     SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, SYS_listxattr, SYS_llistxattr, SYS_flistxattr,
 ];
 
-pub(super) fn at_start() -> Vec<sock_filter> {
+pub(super) fn at_start(filter: Filter) -> Vec<sock_filter> {
     let controls = [TCGETS, FIONREAD, FIONBIO, FIOCLEX, FIONCLEX].map(|request| request as u32);
     let options = [PR_SET_NAME, PR_GET_NAME, PR_SET_NO_NEW_PRIVS].map(|option| option as u32);
     let socket_facts = [SO_TYPE, SO_ERROR, SO_DOMAIN, SO_PROTOCOL].map(|option| option as u32);
-    Filter::new()
+    filter
         .calls(ON_STREAMS, ALLOW)
         .call_with(SYS_fcntl, 1, &[F_SETLKW as u32, F_OFD_SETLKW as u32], TRAP)
         // Whether a pipe can grow depends on the host's other pipes.

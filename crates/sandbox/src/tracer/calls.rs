@@ -64,7 +64,6 @@ impl Tracer<'_, '_> {
             SYS_vfork => self.spawn(call, CLONE_VFORK),
             SYS_execve => self.before_exec(call),
             SYS_exit => self.exit_thread(call),
-            SYS_exit_group => Ok(Reply::Proceed),
             SYS_wait4 | SYS_waitid => self.wait_for_child(call),
             SYS_kill | SYS_tkill | SYS_tgkill => self.send_signal(call),
             SYS_pause | SYS_rt_sigsuspend | SYS_rt_sigtimedwait => self.wait_for_signal(call),

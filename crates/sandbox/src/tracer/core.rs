@@ -29,11 +29,12 @@ pub(super) struct SharedCore {
 
 impl SharedCore {
     /// Starts out bound, since a program's start is mostly traps.
-    pub(super) fn claim() -> io::Result<Self> {
+    pub(super) fn claim(spawner: Pid) -> io::Result<Self> {
         let all_cores = sched_getaffinity(None)?;
         let mut shared =
             Self { all_cores, core: None, placed: BTreeSet::new(), running: None, traps: 0 };
         shared.bind();
+        place(Some(Tracee(spawner.as_raw_pid())), shared.core.as_ref().unwrap_or(&all_cores));
         Ok(shared)
     }
 

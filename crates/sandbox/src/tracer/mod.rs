@@ -40,12 +40,17 @@ use self::{
 };
 use crate::{
     Cause, Limit, Pins, RuntimeUse, Spec, Status,
-    error::{Context, checked},
+    error::Context,
     launcher::{
-        Root, child, filter,
+        Root,
+        child::{self, Child},
+        spawner::Spawner,
         watch::{Event, Halt, Watch},
     },
 };
+
+/// The highest that every host has, which leaves the low ones to tasks.
+const SPAWNER_ID: u32 = 32_767;
 
 /// What to do with a trapped call.
 #[derive(Clone, Copy)]
@@ -114,8 +119,8 @@ struct Tracer<'run, 'socket> {
     has_sent_kill: bool,
 }
 
-/// Makes the launcher able to trace. Call it once.
-pub(crate) fn prepare() -> io::Result<()> {
+/// Makes the launcher able to trace, and starts its spawner. Call it once.
+pub(crate) fn prepare() -> io::Result<Spawner> {
     cpu::check_features()?;
     child::check_no_limit_is_inherited()?;
     // BLAKE3 asks the CPU for its features on first use, which is about to become impossible.
@@ -123,7 +128,13 @@ pub(crate) fn prepare() -> io::Result<()> {
     // Tasks inherit both traps. The launcher keeps them on too, since a switch between processes
     // that differ in them costs an exit to the hypervisor.
     cpu::trap_time_stamp_counter().context("trap the time stamp counter")?;
-    cpu::trap_cpuid().context("trap CPUID")
+    cpu::trap_cpuid().context("trap CPUID")?;
+    set_next_process_id(SPAWNER_ID)?;
+    Spawner::start(allowed::at_start)
+}
+
+fn set_next_process_id(id: u32) -> io::Result<()> {
+    fs::write("/proc/sys/kernel/ns_last_pid", (id - 1).to_string()).context("reset process ids")
 }
 
 /// Runs the task until its first process ends or it is halted. Others may still be alive.
@@ -131,11 +142,12 @@ pub(crate) fn run(
     spec: &Spec,
     pins: &Pins,
     root: &Root,
+    spawner: &mut Spawner,
     watch: &mut Watch,
     runtime: &mut RuntimeUse,
 ) -> Result<Infallible, Halt> {
-    let core = SharedCore::claim()?;
-    let first = start(spec, pins, watch)?;
+    let core = SharedCore::claim(spawner.thread())?;
+    let first = start(spec, pins, spawner, watch)?;
     let mut tracer = Tracer {
         spec,
         pins,
@@ -157,18 +169,13 @@ pub(crate) fn run(
 }
 
 /// Starts the first process, traced and running towards its `exec`.
-fn start(spec: &Spec, pins: &Pins, watch: &Watch) -> io::Result<Tracee> {
-    let last_process = if pins.changes(Cause::Identity) { "1234" } else { "1" };
-    fs::write("/proc/sys/kernel/ns_last_pid", last_process).context("reset process ids")?;
+fn start(spec: &Spec, pins: &Pins, spawner: &mut Spawner, watch: &Watch) -> io::Result<Tracee> {
+    set_next_process_id(if pins.changes(Cause::Identity) { 1235 } else { 2 })?;
     let (is_traced, mut tell_traced) = io::pipe()?;
-    let first = Tracee(child::spawn(spec, watch.stderr(), || {
-        let randomize = pins.changes(Cause::Addresses);
-        let personality = if randomize { 0 } else { libc::ADDR_NO_RANDOMIZE as u64 };
-        // SAFETY: takes a plain value.
-        checked(unsafe { libc::personality(personality) })?;
-        io::Read::read_exact(&mut &is_traced, &mut [0])?;
-        filter::install(&allowed::at_start())
-    })?);
+    let randomize = pins.changes(Cause::Addresses);
+    let personality = if randomize { 0 } else { libc::ADDR_NO_RANDOMIZE as u64 };
+    let child = Child::new(spec, watch.stderr())?.traced(personality, is_traced);
+    let first = Tracee(spawner.spawn(child)?);
     first.seize().context("trace a process")?;
     io::Write::write_all(&mut tell_traced, &[0])?;
     Ok(first)
