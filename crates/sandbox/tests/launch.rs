@@ -3,7 +3,7 @@
 mod support;
 
 use regrow_sandbox::{Pins, Status};
-use support::{Slot, modes};
+use support::{Slot, build, modes};
 
 fn pins() -> Option<Pins> {
     Some(Pins::new(7))
@@ -66,5 +66,72 @@ fn a_command_that_cannot_be_passed_fails_the_task_and_not_the_next() {
             assert!(exit.stderr.starts_with("regrow: cannot run"), "{}", exit.stderr);
         }
         assert_eq!(slot.run(&slot.script("true", pins)).0.stderr, "");
+    }
+}
+
+/// Prints all that the loader learnt from `CPUID`, an address, and the time. On standard error it
+/// says how many of the loader's bytes are not the file's.
+const AFTER_THE_LOADER: &str = r#"
+    #define _GNU_SOURCE
+    #include <fcntl.h>
+    #include <link.h>
+    #include <string.h>
+    #include <stdio.h>
+    #include <sys/platform/x86.h>
+    #include <time.h>
+    #include <unistd.h>
+    int compare(struct dl_phdr_info *it, size_t size, void *unused) {
+        if (!strstr(it->dlpi_name, "ld-")) return 0;
+        int file = open(it->dlpi_name, 0), changed = 0;
+        for (const ElfW(Phdr) *part = it->dlpi_phdr; part < it->dlpi_phdr + it->dlpi_phnum; part++)
+            for (long at = 0; part->p_flags & PF_X && at < part->p_filesz; at++) {
+                char byte;
+                pread(file, &byte, 1, part->p_offset + at);
+                changed += byte != *(char *)(it->dlpi_addr + part->p_vaddr + at);
+            }
+        return fprintf(stderr, "%d", changed);
+    }
+    int main(void) {
+        for (int leaf = 0; leaf < 9; leaf++)
+            for (int word = 0; word < 8; word++)
+                printf("%x ", ((unsigned *)__x86_get_cpuid_feature_leaf(leaf))[word]);
+        for (int name = _SC_LEVEL1_ICACHE_SIZE; name <= _SC_LEVEL4_CACHE_LINESIZE; name++)
+            printf("%ld ", sysconf(name));
+        printf("%p %ld", &printf, clock());
+        dl_iterate_phdr(compare, 0);
+    }"#;
+
+#[test]
+fn a_loader_with_shortcuts_learns_what_traps_would_tell_it() {
+    let mut slot = Slot::new();
+    slot.compile(AFTER_THE_LOADER);
+    // Only a loader that is part of the runtime gets them.
+    let copy =
+        "cp /lib64/ld-linux-x86-64.so.2 ld-copy; cc -w main.c -o slow -Wl,-I/program/ld-copy";
+    build(&slot.path("program"), copy);
+    let [cold, warm, slow] = ["main", "main", "slow"].map(|name| {
+        let (exit, output) = slot.run(&slot.script(&format!("exec /program/{name}"), pins()));
+        (exit.stderr.parse::<u32>().unwrap(), String::from_utf8(output).unwrap())
+    });
+    assert_eq!(cold, warm);
+    assert!(cold.0 > 0 && slow.0 == 0, "{} and {} bytes were changed", cold.0, slow.0);
+    assert_eq!(cold.1, slow.1);
+}
+
+#[test]
+fn a_long_environment_hides_nothing_from_pinning() {
+    let mut slot = Slot::new();
+    slot.compile(
+        r#"
+        #include <stdio.h>
+        #include <sys/auxv.h>
+        int main(void) { printf("%lx %lx", getauxval(AT_SYSINFO_EHDR), *(long *)getauxval(AT_RANDOM)); }"#,
+    );
+    let mut spec = slot.script("", pins());
+    (spec.command, spec.stdout) = (vec!["/program/main".into()], Some(slot.path("out/0")));
+    // Each count puts the end of a page at another place in what the kernel hands over.
+    for count in 0..600 {
+        spec.environment.insert(format!("V{count}"), String::new());
+        assert_eq!(slot.output(&spec), "0 7e4cd34f87b7cc3d");
     }
 }

@@ -35,7 +35,7 @@ use self::{
 use crate::{
     Exit, RuntimeUse, Spec,
     error::{Context, checked},
-    tracer,
+    tracer::{self, Loaders},
     wire::{self, Ended, Ready, Request, Shape},
 };
 
@@ -67,24 +67,30 @@ extern "C" fn take_over_if_launcher(count: c_int, arguments: *const *const c_cha
     unsafe { libc::_exit(code) }
 }
 
+/// What is kept from one task to the next. No task can change any of it.
+struct Kept {
+    root: Root,
+    spawner: Spawner,
+    loaders: Loaders,
+}
+
 /// Serves until the worker closes the socket, by choice or by dying.
 fn serve(socket: &UnixStream) -> io::Result<()> {
     let shape: Shape = wire::receive(socket)?;
     let prepared = prepare(socket, &shape);
     let ready: Ready = prepared.as_ref().map(drop).map_err(ToString::to_string);
     wire::send(socket, &ready)?;
-    let (mut root, mut spawner) = prepared?;
+    let mut kept = prepared?;
     loop {
         // Any other request was meant for a task that has ended meanwhile.
         if let Request::Run(spec) = wire::receive(socket)? {
-            let ended: Ended =
-                run(socket, &mut root, &mut spawner, &spec).map_err(|error| error.to_string());
+            let ended: Ended = run(socket, &mut kept, &spec).map_err(|error| error.to_string());
             wire::send(socket, &ended)?;
         }
     }
 }
 
-fn prepare(socket: &UnixStream, shape: &Shape) -> io::Result<(Root, Spawner)> {
+fn prepare(socket: &UnixStream, shape: &Shape) -> io::Result<Kept> {
     rustix::thread::set_name(NAME)?;
     enter_namespaces()?;
     let root = Root::build(shape)?;
@@ -95,7 +101,7 @@ fn prepare(socket: &UnixStream, shape: &Shape) -> io::Result<(Root, Spawner)> {
         true => tracer::prepare()?,
         false => Spawner::start(filter::for_an_unpinned_task)?,
     };
-    Ok((root, spawner))
+    Ok(Kept { root, spawner, loaders: Loaders::default() })
 }
 
 /// Returns in a new process, which is process 1. The calling process only waits for that one.
@@ -123,17 +129,13 @@ fn enter_namespaces() -> io::Result<()> {
     rustix::system::sethostname(b"regrow").context("set the host name")
 }
 
-fn run(
-    socket: &UnixStream,
-    root: &mut Root,
-    spawner: &mut Spawner,
-    spec: &Spec,
-) -> io::Result<Exit> {
+fn run(socket: &UnixStream, kept: &mut Kept, spec: &Spec) -> io::Result<Exit> {
+    let Kept { root, spawner, loaders } = kept;
     root.attach(spec)?;
     let mut watch = Watch::start(socket, spec.limits)?;
     let mut runtime = RuntimeUse::default();
     let Err(halt) = match &spec.pins {
-        Some(pins) => tracer::run(spec, pins, root, spawner, &mut watch, &mut runtime),
+        Some(pins) => tracer::run(spec, pins, root, spawner, loaders, &mut watch, &mut runtime),
         None => run_unpinned(spec, spawner, &mut watch),
     };
     let run_time = watch.run_time();

@@ -69,12 +69,17 @@ pub(crate) fn trap_cpuid() -> io::Result<()> {
     checked(unsafe { libc::syscall(libc::SYS_arch_prctl, ARCH_SET_CPUID, 0) }).map(drop)
 }
 
+/// Whether the answer for `leaf` depends on ECX.
+pub(super) fn has_subleaves(leaf: u32) -> bool {
+    matches!(leaf, 7 | 0xd)
+}
+
 /// EAX, EBX, ECX and EDX.
-fn cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
+pub(super) fn cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
     let text = u32::from_le_bytes;
     let with_vendor = |last_leaf| [last_leaf, text(*b"Auth"), text(*b"cAMD"), text(*b"enti")];
     let model = 0x0083_0f10;
-    match (leaf, subleaf) {
+    match (leaf, if has_subleaves(leaf) { subleaf } else { 0 }) {
         (0, _) => with_vendor(0xd),
         // One logical processor, with cache lines of 64 bytes.
         (1, _) => [model, 0x0001_0800, NEWER_FEATURES, BASIC_FEATURES],

@@ -1,21 +1,19 @@
 //! Starting a program: notes the files that the kernel opens for it, and takes away what the kernel
 //! hands it: random bytes, the real processor's features, and a clock that needs no system call.
 
-use std::{
-    ffi::OsStr,
-    fs::File,
-    io,
-    os::unix::{ffi::OsStrExt, fs::FileExt},
-    path::{Path, PathBuf},
-};
+use std::{io, ops::Range, sync::LazyLock};
+
+use libc::user_regs_struct as Registers;
+use rustix::io::Errno;
 
 use super::{
     Reply, Traced, Tracer, cpu,
+    elf::interpreter_of,
     lookup::Place,
     schedule::{Thread, Wait},
-    tracee::{Call, SYSCALL_INSTRUCTION, Stop, Tracee},
+    tracee::{Call, PAGE_BYTES, SYSCALL_INSTRUCTION, Stop, Tracee},
 };
-use crate::launcher::outside;
+use crate::{launcher::outside, runtime::Version};
 
 /// A script's interpreter may be a script. This is the kernel's own bound, and one for the loader.
 const LONGEST_INTERPRETER_CHAIN: usize = 6;
@@ -23,17 +21,43 @@ const LONGEST_INTERPRETER_CHAIN: usize = 6;
 const SIGNAL_STACK_BYTES: u64 = 12 << 10;
 const AT_MINSIGSTKSZ: u64 = 51;
 
+/// The kernel's time pages and the vDSO, and where the vDSO starts, in the launcher. They lie the
+/// same way around each other in every process.
+static KERNEL_PAGES: LazyLock<io::Result<(Range<u64>, u64)>> = LazyLock::new(|| {
+    let launcher = Tracee(rustix::process::getpid().as_raw_pid());
+    let named =
+        |names: &[&str]| launcher.mappings(|line| names.iter().any(|it| line.ends_with(it)));
+    let all = named(&[" [vvar]", " [vvar_vclock]", " [vdso]"])?;
+    Ok(match (all.first(), all.last(), named(&[" [vdso]"])?.first()) {
+        (Some(first), Some(last), Some(vdso)) => (first.0..last.1, vdso.0),
+        _ => (0..0, 0),
+    })
+});
+
+/// Where the kernel put a new program's helpers, or 0.
+#[derive(Default)]
+struct Placed {
+    loader: u64,
+    vdso: u64,
+}
+
 impl Tracer<'_, '_> {
     pub(super) fn before_exec(&mut self, call: &Call) -> Traced<Reply> {
         let process = self.schedule.current_process();
         let mut found = self.find(call, Place::path(call.arguments[0]))?;
+        let mut is_interpreter = false;
         for _ in 0..LONGEST_INTERPRETER_CHAIN {
             self.lookup.note_opened(&found);
             let is_file = found.stat.st_mode & libc::S_IFMT == libc::S_IFREG;
-            let path = found.path.filter(|_| is_file);
+            let path = found.path.as_ref().filter(|_| is_file);
             let Some(next) = path.and_then(|path| interpreter_of(&outside(path))) else { break };
             found = self.lookup.walk(call.thread, process, libc::AT_FDCWD, &next, true)?;
+            is_interpreter = true;
         }
+        let loader = found.path.filter(|path| is_interpreter && self.lookup.is_runtime(path));
+        let loader = loader.filter(|_| found.stat.st_mode & libc::S_IFMT == libc::S_IFREG);
+        let version = Version::of(&found.stat);
+        self.shortcuts = loader.map(|path| self.loaders.shortcuts(&path, version)).transpose()?;
         Ok(Reply::Proceed)
     }
 
@@ -46,56 +70,59 @@ impl Tracer<'_, '_> {
         self.schedule.current = process;
         self.schedule.wake(Wait::Borrower(process));
         self.schedule.wake(Wait::Streams);
-        self.pin_auxiliary_vector(process)?;
-        self.run_prologue(process)
+        let registers = process.registers()?;
+        let placed = self.pin_auxiliary_vector(process, registers.rsp)?;
+        if let Some(shortcuts) = self.shortcuts.take().filter(|_| placed.loader != 0) {
+            shortcuts.apply(process, placed.loader, registers.rip)?;
+        }
+        self.run_prologue(process, &registers, placed.vdso)
     }
 
-    fn pin_auxiliary_vector(&mut self, process: Tracee) -> Traced<()> {
-        // The stack holds a count, the arguments, a null, the environment, a null, and the vector.
-        let stack = process.registers()?.rsp;
-        let mut address = stack + (process.read::<u64>(stack)? + 2) * 8;
-        while process.read::<u64>(address)? != 0 {
-            address += 8;
-        }
-        for address in (address + 8..).step_by(16) {
-            let [key, value]: [u64; 2] = process.read(address)?;
-            match key {
-                libc::AT_NULL => break,
-                libc::AT_SYSINFO_EHDR => process.write(address, &[libc::AT_IGNORE, 0])?,
-                libc::AT_HWCAP => process.write(address, &[key, cpu::BASIC_FEATURES.into()])?,
-                libc::AT_HWCAP2 => process.write(address, &[key, 0])?,
-                AT_MINSIGSTKSZ => process.write(address, &[key, SIGNAL_STACK_BYTES])?,
-                libc::AT_RANDOM => _ = self.give_random_bytes(process, value, 16)?,
+    fn pin_auxiliary_vector(&mut self, process: Tracee, stack: u64) -> Traced<Placed> {
+        let (address, mut vector) = read_auxiliary_vector(process, stack)?;
+        let mut placed = Placed::default();
+        for entry in &mut vector {
+            match *entry {
+                [libc::AT_SYSINFO_EHDR, vdso] => {
+                    (placed.vdso, *entry) = (vdso, [libc::AT_IGNORE, 0])
+                }
+                [libc::AT_BASE, loader] => placed.loader = loader,
+                [libc::AT_HWCAP, _] => entry[1] = cpu::BASIC_FEATURES.into(),
+                [libc::AT_HWCAP2, _] => entry[1] = 0,
+                [AT_MINSIGSTKSZ, _] => entry[1] = SIGNAL_STACK_BYTES,
+                [libc::AT_RANDOM, bytes] => _ = self.give_random_bytes(process, bytes, 16)?,
                 _ => {}
             }
         }
-        Ok(())
+        process.write_all(address, &vector)?;
+        Ok(placed)
     }
 
     /// Has the new program, before its first instruction, make the calls that only it can make:
     /// one to trap `CPUID` again, and one to unmap the kernel's time pages and the vDSO.
-    fn run_prologue(&mut self, process: Tracee) -> Traced<()> {
-        let kernel_pages = process.mappings(|line| {
-            [" [vvar]", " [vvar_vclock]", " [vdso]"].iter().any(|name| line.ends_with(name))
-        })?;
+    fn run_prologue(&mut self, process: Tracee, registers: &Registers, vdso: u64) -> Traced<()> {
         let mut code = encode_call(libc::SYS_arch_prctl, cpu::ARCH_SET_CPUID.into(), 0);
-        if let (Some((start, _)), Some((_, end))) = (kernel_pages.first(), kernel_pages.last()) {
-            code.extend(encode_call(libc::SYS_munmap, *start, end - start));
+        if vdso != 0 {
+            let (pages, our_vdso) = match &*KERNEL_PAGES {
+                Ok(found) if !found.0.is_empty() => found,
+                _ => return Err(io::Error::other("cannot find the kernel's time pages").into()),
+            };
+            let start = vdso.wrapping_sub(our_vdso - pages.start);
+            code.extend(encode_call(libc::SYS_munmap, start, pages.end - pages.start));
         }
         let breakpoint = 0xcc;
         code.resize((code.len() + 1).next_multiple_of(8), breakpoint);
 
-        let registers = process.registers()?;
         let page = registers.rip & !0xfff;
         let mut original = vec![0u8; code.len()];
         process.read_into(page, &mut original)?;
         process.write_code(page, &code)?;
-        process.set_registers(&libc::user_regs_struct { rip: page, ..registers })?;
+        process.set_registers(&Registers { rip: page, ..*registers })?;
         if self.resume_without_signals(process)? != Stop::Signal(libc::SIGTRAP) {
             return Err(io::Error::other("a program could not be prepared for pinning").into());
         }
         process.write_code(page, &original)?;
-        process.set_registers(&libc::user_regs_struct { rax: 0, orig_rax: u64::MAX, ..registers })
+        process.set_registers(&Registers { rax: 0, orig_rax: u64::MAX, ..*registers })
     }
 }
 
@@ -114,27 +141,21 @@ fn encode_call(number: i64, first: u64, second: u64) -> Vec<u8> {
     .concat()
 }
 
-/// The program that the kernel starts in order to run this one: a script's, or an ELF file's.
-fn interpreter_of(program: &Path) -> Option<PathBuf> {
-    let file = File::open(program).ok()?;
-    let read = |offset: u64, count: usize| {
-        let mut bytes = vec![0; count];
-        file.read_at(&mut bytes, offset).ok().map(|_| bytes)
-    };
-    let word = |bytes: &[u8], at: usize| Some(u64::from_le_bytes(*bytes[at..].first_chunk()?));
-    let head = read(0, 256)?;
-    let text = if let Some(line) = head.strip_prefix(b"#!") {
-        line.trim_ascii_start().to_vec()
-    } else if head.starts_with(b"\x7fELF\x02") {
-        const SEGMENT_BYTES: usize = 56;
-        let count = usize::from(u16::from_le_bytes([head[56], head[57]]));
-        let segments = read(word(&head, 32)?, count * SEGMENT_BYTES)?;
-        let is_interpreter = |segment: &&[u8]| segment.starts_with(&libc::PT_INTERP.to_le_bytes());
-        let segment = segments.chunks(SEGMENT_BYTES).find(is_interpreter)?;
-        read(word(segment, 8)?, libc::PATH_MAX as usize)?
-    } else {
-        return None;
-    };
-    let path = text.split(|byte| b" \t\n\0".contains(byte)).next()?;
-    Some(OsStr::from_bytes(path).into())
+/// Its address and its entries. The stack holds a count, the arguments, a null, the environment, a
+/// null, and the vector.
+fn read_auxiliary_vector(process: Tracee, stack: u64) -> Result<(u64, Vec<[u64; 2]>), Errno> {
+    let environment =
+        stack.wrapping_add(process.read::<u64>(stack)?.wrapping_add(2).wrapping_mul(8));
+    let mut words: Vec<u64> = Vec::new();
+    // A page at a time, since the stack may end with the next. A read past its end ends the loop.
+    loop {
+        let (known, address) = (words.len(), environment + words.len() as u64 * 8);
+        words.resize(known + (PAGE_BYTES - address % PAGE_BYTES).div_ceil(8) as usize, 0);
+        process.read_into(address, &mut words[known..])?;
+        let Some(null) = words.iter().position(|&word| word == 0) else { continue };
+        let entries = words[null + 1..].as_chunks().0;
+        if let Some(count) = entries.iter().position(|&[key, _]| key == libc::AT_NULL) {
+            return Ok((environment + (null as u64 + 1) * 8, entries[..count].to_vec()));
+        }
+    }
 }

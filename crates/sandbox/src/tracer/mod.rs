@@ -11,9 +11,11 @@ mod calls;
 mod clock;
 mod core;
 pub(crate) mod cpu;
+mod elf;
 mod exec;
 mod files;
 mod futex;
+mod loader;
 mod lookup;
 mod machine;
 mod processes;
@@ -24,14 +26,16 @@ mod spin;
 mod streams;
 mod tracee;
 
-use std::{collections::BTreeSet, convert::Infallible, fs, io};
+use std::{collections::BTreeSet, convert::Infallible, fs, io, rc::Rc};
 
 use rustix::io::Errno;
 
+pub(crate) use self::loader::Loaders;
 use self::{
     clock::Clock,
     core::SharedCore,
     files::Files,
+    loader::Shortcuts,
     lookup::Lookup,
     machine::Randomness,
     schedule::{Schedule, Thread, Wait},
@@ -111,6 +115,9 @@ struct Tracer<'run, 'socket> {
     randomness: Randomness,
     lookup: Lookup<'run>,
     files: Files,
+    loaders: &'run mut Loaders,
+    /// For the loader of the `exec` that is under way.
+    shortcuts: Option<Rc<Shortcuts>>,
     core: SharedCore,
     silence: Silence,
     /// New threads whose first stop was reported before their parent's.
@@ -143,6 +150,7 @@ pub(crate) fn run(
     pins: &Pins,
     root: &Root,
     spawner: &mut Spawner,
+    loaders: &mut Loaders,
     watch: &mut Watch,
     runtime: &mut RuntimeUse,
 ) -> Result<Infallible, Halt> {
@@ -158,6 +166,8 @@ pub(crate) fn run(
         randomness: Randomness::new(pins.seed()),
         lookup: Lookup::new(root),
         files: Files::default(),
+        loaders,
+        shortcuts: None,
         core,
         silence: Silence::default(),
         newborn: BTreeSet::new(),

@@ -8,7 +8,7 @@ use rustix::io::Errno;
 use super::{Break, Traced};
 use crate::error::checked;
 
-const PAGE_BYTES: u64 = 4096;
+pub(super) const PAGE_BYTES: u64 = 4096;
 pub(super) const SYSCALL_INSTRUCTION: [u8; 2] = [0x0f, 0x05];
 
 /// A thread's id. A process has the id of its first thread.
