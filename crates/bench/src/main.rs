@@ -12,6 +12,7 @@ mod metadata;
 mod no_store;
 mod outcome;
 mod pipelines;
+mod plots;
 mod pressure;
 mod processes;
 mod ratios;
@@ -50,6 +51,8 @@ enum Command {
     Metadata(metadata::Arguments),
     /// Up to a thousand real nodes, which then lose 12% of their workers and their leader
     Scale(scale::Arguments),
+    /// Draw the plots and tables of docs/performance.md from the results saved beside it
+    Plots(plots::Arguments),
     /// Run a 40-stage pipeline, kill a rack in the middle, and check the result
     Demo,
     #[command(name = no_store::SUBCOMMAND, hide = true)]
@@ -67,6 +70,7 @@ fn main() -> ExitCode {
         Command::Marlow(arguments) => marlow::run(&arguments),
         Command::Metadata(arguments) => machine::until_interrupted(metadata::run(arguments)),
         Command::Scale(arguments) => machine::until_interrupted(scale::run(arguments)),
+        Command::Plots(arguments) => plots::run(&arguments),
         Command::Demo => machine::until_interrupted(demo::run()),
         Command::NoStoreChild => no_store::serve(),
     };

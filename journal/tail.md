@@ -1,0 +1,24 @@
+# The slowest jobs, and how they are measured
+
+`./dev bench tail` asks how much later the slowest 1% of jobs end when a rack is killed at the peak of the load. The
+bar for `p99_over_no_fault` is 1.5.
+
+## Ways in which it could flatter us, and what was done about each
+| way | what was done |
+|---|---|
+| One loss in 1,000 jobs touches under 1% of them, and the 99th percentile never sees it. | Jobs come in episodes of two for each slot, each with a loss of its own. The table counts the jobs that were in the cluster at that moment. |
+| A client that waits for the cluster sends less when it is slow. | Arrivals are planned before any cluster runs, and a job is timed from its planned arrival. Waiting to submit, as during an election, is on its clock. |
+| With few jobs, the peak of the *rate* often finds the cluster nearly idle. | The kill comes where most *work* would be waiting with no store. That is known from the plan, so it is the same moment in every run. |
+| Long queues make the tail with no fault long too, and so hide the fault. | `p99_slowdown` divides each job's time by its own time with no fault. It has no bar, and includes the noise between two runs. |
+| Failed jobs drop out of the percentile. | They are infinite, and so is a job with one wrong output. |
+| One run always has the warmer machine. | The order of the three runs turns with the seed. |
+
+One way remains: on one machine the dead rack's cores go on serving the others ([rivals.md](rivals.md)).
+
+The mean load is 60% of what that very workload achieved with no store, minutes before. Arrivals are a Poisson
+process whose rate goes from half of the mean to one and a half times it and back. So the middle of an episode offers
+90% of no store's capacity, which is more than regrow has even before the loss. The rack and the leader stay dead.
+
+An episode takes about six minutes whatever the machine, since its jobs are in proportion to its slots. So 1,000 jobs
+are 16 episodes on 32 cores, or 63 on 8. They can be saved on many machines and merged. Jobs of one episode wait in
+the same queue and are far from independent, so the table gives a range for the ratio, by resampling whole episodes.
