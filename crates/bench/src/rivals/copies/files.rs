@@ -166,9 +166,15 @@ impl Leader {
     }
 
     pub(super) fn release_if_unread(&mut self, file: usize) {
-        let File { readers, is_kept, checkpoint, holders, .. } = &self.files[file];
+        let File { readers, is_kept, maker, checkpoint, holders, .. } = &self.files[file];
         if readers.is_empty() && (checkpoint.is_some() || !is_kept) {
-            holders.clone().into_iter().for_each(|holder| self.drop_copy(holder, file));
+            // One copy of a result stays while there is room, for whoever reads it back.
+            let spared = usize::from(*is_kept && maker.is_some());
+            holders
+                .clone()
+                .into_iter()
+                .skip(spared)
+                .for_each(|holder| self.drop_copy(holder, file));
         }
         if !self.files[file].is_wanted()
             && let Some(checkpoint) = self.files[file].checkpoint.take()
@@ -209,12 +215,13 @@ impl Leader {
         self.evict(worker, lacking, next_task);
     }
 
-    /// Drops first the copies that others hold too, and then those that will be read last.
+    /// Drops first the copies that no task will read, then those that others hold too, and then
+    /// those that will be read last.
     pub(super) fn evict(&mut self, worker: usize, mut bytes: ByteCount, next_task: Option<usize>) {
         while bytes > ByteCount::ZERO {
             let worth = |&file: &usize| {
                 let File { holders, readers, .. } = &self.files[file];
-                (holders.len() == 1, Reverse(readers.first().copied()))
+                (!readers.is_empty(), holders.len() == 1, Reverse(readers.first().copied()))
             };
             let Some(file) = self.spare_copies(worker, next_task).min_by_key(worth) else { return };
             bytes -= self.files[file].size();
