@@ -152,7 +152,7 @@ impl Durable {
     pub(crate) fn run(self) -> Result<()> {
         let config = configure(self.node.config.as_deref(), &self)?;
         become_node();
-        tokio::runtime::Runtime::new()?.block_on(regrow_durable::service::run(config))
+        regrow_durable::service::run(config)
     }
 }
 

@@ -1,23 +1,17 @@
 //! A request's body on its way to a synced file: throttled, counted and checked.
 
-use std::{
-    fs::File,
-    io::{self, Write},
-    mem,
-    time::Duration,
-};
+use std::{fs::File, io, mem, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use hyper::{HeaderMap, header::CONTENT_LENGTH};
-use rustix::fs::{OFlags, fcntl_setfl};
 use s3s::{
     S3Request, S3Result, StdError, TrailingHeaders,
     dto::{Checksum, StreamingBlob},
     s3_error,
 };
 
-use super::{blocking, checksums::Checksums, disk::Staged, disk_error, throttle::Throttle};
+use super::{blocking, checksums::Checksums, direct::DirectFile, disk::Staged, disk_error, throttle::Throttle};
 
 /// S3's own limit on one PUT or part.
 const BODY_MAX: u64 = 5 << 30;
@@ -25,9 +19,6 @@ const BODY_MAX: u64 = 5 << 30;
 const STALL_MAX: Duration = Duration::from_secs(60);
 /// How long the rest of a failed body is read for.
 const DISCARD_MAX: Duration = Duration::from_secs(2);
-const BUFFER_MAX: usize = 1 << 20;
-/// What `O_DIRECT` asks of addresses, offsets and lengths.
-const ALIGNMENT: usize = 4096;
 
 /// A body, and what its request says of it.
 pub(super) struct Body {
@@ -73,8 +64,8 @@ impl Body {
         let length = self.length;
         let checksums = Checksums::promised_by(mem::take(&mut self.headers), self.trailers.take());
         let mut sink = on_disk(move || {
-            let file = File::create_new(staged.path()).map_err(disk_error)?;
-            Ok(Sink { file: DirectFile::new(file, length), checksums, staged })
+            let file = File::create_new(staged.path()).and_then(DirectFile::new);
+            Ok(Sink { file: file.map_err(disk_error)?, checksums, staged })
         })
         .await?;
 
@@ -85,11 +76,13 @@ impl Body {
             if received > length {
                 break;
             }
+            // Copied before the wait, after which it would have left the cache. No byte goes to the
+            // disk before its turn.
+            let mut rest = sink.buffer(&piece);
             throttle.pass(piece.len()).await;
-            let mut rest = sink.file.buffer(&piece);
             while !rest.is_empty() {
-                sink = on_disk(move || sink.flush().map(|()| sink)).await?;
-                rest = sink.file.buffer(rest);
+                sink = on_disk(move || sink.flush()).await?;
+                rest = sink.buffer(rest);
             }
         }
         if received != length {
@@ -117,66 +110,23 @@ struct Sink {
 }
 
 impl Sink {
-    /// The checksums are taken from the very buffer that the disk reads.
-    fn flush(&mut self) -> S3Result<()> {
-        self.checksums.update(self.file.buffered());
-        self.file.flush().map_err(disk_error)
-    }
-
-    fn finish(mut self) -> S3Result<(Staged, Checksum)> {
-        self.flush()?;
-        let checksum = self.checksums.verify()?;
-        self.file.file.sync_all().map_err(disk_error)?;
-        Ok((self.staged, checksum))
-    }
-}
-
-/// A file that is written past the page cache where the file system allows it. Checkpoints are
-/// seldom read, and filling the cache with them takes CPU and memory from the jobs next door.
-struct DirectFile {
-    file: File,
-    /// Never grows, so that `start` stays aligned.
-    storage: Vec<u8>,
-    start: usize,
-    capacity: usize,
-}
-
-impl DirectFile {
-    fn new(file: File, length: u64) -> Self {
-        let capacity = (length.clamp(1, BUFFER_MAX as u64) as usize).next_multiple_of(ALIGNMENT);
-        let mut storage = Vec::<u8>::with_capacity(capacity + ALIGNMENT);
-        let start = storage.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-        storage.resize(start, 0);
-        // A file system that refuses is written through its cache.
-        let _ = fcntl_setfl(&file, OFlags::DIRECT);
-        Self { file, storage, start, capacity }
-    }
-
-    fn buffered(&self) -> &[u8] {
-        &self.storage[self.start..]
-    }
-
-    /// Takes what fits, and returns the rest.
+    /// Takes what fits, and returns the rest. The checksums are taken from the very buffer that the
+    /// disk reads, and at once, while those bytes are in this core's cache.
     fn buffer<'a>(&mut self, bytes: &'a [u8]) -> &'a [u8] {
-        let room = self.capacity - self.buffered().len();
-        let (taken, rest) = bytes.split_at(room.min(bytes.len()));
-        self.storage.extend_from_slice(taken);
-        rest
+        let buffered = self.file.buffer(bytes);
+        self.checksums.update(buffered);
+        &bytes[buffered.len()..]
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        let bytes = &self.storage[self.start..];
-        let written = match self.file.write(&bytes[..bytes.len() / ALIGNMENT * ALIGNMENT]) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => 0,
-            result => result?,
-        };
-        // The file's tail, or what a stricter or a filling disk did not take.
-        if written < bytes.len() {
-            fcntl_setfl(&self.file, OFlags::empty())?;
-            self.file.write_all(&bytes[written..])?;
-        }
-        self.storage.truncate(self.start);
-        Ok(())
+    fn flush(mut self) -> S3Result<Self> {
+        self.file.flush().map_err(disk_error)?;
+        Ok(self)
+    }
+
+    fn finish(self) -> S3Result<(Staged, Checksum)> {
+        let checksum = self.checksums.verify()?;
+        self.file.sync().map_err(disk_error)?;
+        Ok((self.staged, checksum))
     }
 }
 
@@ -187,7 +137,7 @@ mod tests {
     #[test]
     fn a_full_disk_is_an_error_that_says_so() {
         let full = File::options().write(true).open("/dev/full").unwrap();
-        let mut file = DirectFile::new(full, 10_000);
+        let mut file = DirectFile::new(full).unwrap();
         file.buffer(&[7; 10_000]);
         let error = disk_error(file.flush().unwrap_err());
         assert_eq!(error.status_code(), Some(hyper::StatusCode::INSUFFICIENT_STORAGE));

@@ -4,6 +4,7 @@
 
 mod checksums;
 mod connections;
+mod direct;
 mod disk;
 mod download;
 mod intake;
@@ -35,6 +36,9 @@ pub const ACCESS_KEY: &str = "regrow";
 
 /// The bucket that is there from the start.
 pub const BUCKET: &str = "regrow";
+
+/// What one thread is trusted to take in, with the slowest checksum that a writer may ask for.
+const RATE_PER_THREAD: ByteRate = ByteRate(400_000_000);
 
 /// The settings of `regrow durable`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +72,15 @@ fn default_rate() -> ByteRate {
 }
 
 /// Serves until the process ends.
-pub async fn run(config: Config) -> anyhow::Result<()> {
+pub fn run(config: Config) -> anyhow::Result<()> {
+    // Spare threads wake each other for nothing, and each wake-up interrupts a task next door.
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = config.rate.0.div_ceil(RATE_PER_THREAD.0).clamp(1, cores as u64) as usize;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(threads).enable_all().build()?.block_on(serve(config))
+}
+
+async fn serve(config: Config) -> anyhow::Result<()> {
     // Each connection takes up to three descriptors, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
