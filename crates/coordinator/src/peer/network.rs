@@ -1,6 +1,6 @@
 //! Sends Raft's messages.
 
-use std::{future::ready, sync::Arc};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, future::BoxFuture, stream::BoxStream};
 use openraft::{
@@ -9,6 +9,7 @@ use openraft::{
     network::{RPCOption, stream_append_sequential},
     raft::{AppendEntriesRequest, AppendResult, TransferLeaderRequest, VoteRequest},
 };
+use tokio::time::Instant;
 use tonic::Status;
 
 use super::{
@@ -20,6 +21,9 @@ use crate::{
     node::Node,
     types::{Member, Snapshot, Types, Vote},
 };
+
+/// How often a stream of entries tells a follower what is committed.
+const COMMIT_NEWS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Makes a [`Link`] for each of Raft's uses, so that heartbeats never queue behind entries.
 pub(crate) struct Network(pub(crate) Arc<Node>);
@@ -69,7 +73,8 @@ impl RaftNetworkV2<Types> for Link {
     }
 
     /// Drops the empty message that would follow each commit to announce it. Followers answer no
-    /// reads, so they can as well learn of it from the next entry or heartbeat.
+    /// reads, so they can as well learn of it from a later entry or heartbeat, and then apply many
+    /// entries at once.
     fn stream_append<'s, Requests>(
         &'s mut self,
         requests: Requests,
@@ -83,7 +88,14 @@ impl RaftNetworkV2<Types> for Link {
         let needed = requests.filter(move |request| {
             ready(std::mem::take(&mut is_first) || !request.entries.is_empty())
         });
-        stream_append_sequential(self, needed, option)
+        let (mut told, mut next_news) = (None, Instant::now());
+        let behind = needed.map(move |request| {
+            if Instant::now() >= next_news {
+                (told, next_news) = (request.leader_commit, Instant::now() + COMMIT_NEWS_INTERVAL);
+            }
+            AppendEntriesRequest { leader_commit: told, ..request }
+        });
+        stream_append_sequential(self, behind, option)
     }
 
     async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Sent<VoteAnswer> {
