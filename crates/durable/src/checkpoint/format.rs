@@ -1,7 +1,7 @@
 //! The bytes of one checkpoint.
 //!
 //! ```text
-//! chunks    each as it is, or as an LZ4 block if that is shorter
+//! chunks    each as it is, or as a zstd frame if that is shorter
 //! table     for each chunk: its digest (16 bytes) and its stored length (4)
 //! footer    the file's size (8), the format's version (4), "RGRW"
 //! ```
@@ -14,10 +14,10 @@ use std::ops::Range;
 use bytes::{Buf, BufMut, Bytes};
 use regrow_core::{ByteCount, CHUNK_SIZE, ChunkDigests, Content, Digest};
 
-use super::compression::Compressor;
+use super::compression::{Compressor, Scratch};
 
 const MAGIC: [u8; 4] = *b"RGRW";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const ENTRY_LENGTH: u64 = 20;
 const FOOTER_LENGTH: u64 = 16;
 
@@ -44,13 +44,14 @@ pub(super) struct Encoder {
     size: ByteCount,
     digests: Vec<Digest>,
     stored_lengths: Vec<u32>,
+    scratch: Scratch,
 }
 
 impl Encoder {
     pub(super) fn chunk(&mut self, chunk: Bytes, compressor: Compressor) -> Bytes {
         self.size += ByteCount(chunk.len() as u64);
         self.digests.push(Digest::of_chunk(&chunk));
-        let stored = compressor.shrink(&chunk).unwrap_or(chunk);
+        let stored = compressor.shrink(&chunk, &mut self.scratch).unwrap_or(chunk);
         self.stored_lengths.push(stored.len() as u32);
         stored
     }
@@ -148,7 +149,7 @@ impl Table {
     pub(super) fn decode(&self, index: u64, stored: Bytes) -> Result<Bytes, Damage> {
         let chunk = if self.is_compressed(index) {
             let length = chunk_length(self.digests.size, index);
-            lz4_flex::block::decompress(&stored, length).map_err(|_| Damage::Chunk(index))?.into()
+            zstd::bulk::decompress(&stored, length).map_err(|_| Damage::Chunk(index))?.into()
         } else {
             stored
         };
@@ -185,10 +186,10 @@ mod tests {
     }
 
     #[test]
-    fn version_one_is_laid_out_as_documented() {
+    fn version_two_is_laid_out_as_documented() {
         let digest = Digest::of_chunk(b"abc").0;
         let parts: [&[u8]; 5] =
-            [b"abc", &digest, &[0, 0, 0, 3], &3u64.to_be_bytes(), b"\0\0\0\x01RGRW"];
+            [b"abc", &digest, &[0, 0, 0, 3], &3u64.to_be_bytes(), b"\0\0\0\x02RGRW"];
         assert_eq!(encode(b"abc", Compressor::Off), parts.concat());
     }
 
@@ -205,7 +206,7 @@ mod tests {
             for flip in [0x01, 0xff] {
                 let mut changed = stored.clone();
                 changed[at] ^= flip;
-                // LZ4 has bits that mean nothing, so a change may be harmless.
+                // A frame has bits that mean nothing, so a change may be harmless.
                 assert!(decode(&changed, content).ok().is_none_or(|read| read == file));
             }
         }
