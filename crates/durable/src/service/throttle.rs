@@ -12,19 +12,24 @@ use tokio::time::Instant;
 /// What an idle link saves up.
 const BURST: Duration = Duration::from_millis(50);
 const TURN: Duration = Duration::from_millis(2);
+/// Waits end only on this beat, so that one wake-up serves several turns. It is well within the
+/// burst, so the link never idles for it.
+const BEAT: Duration = Duration::from_millis(10);
 const TURN_BYTES_MIN: usize = 4 << 10;
 const TURN_BYTES_MAX: usize = 512 << 10;
 
 #[derive(Clone)]
 pub(super) struct Throttle {
     rate: ByteRate,
+    first_beat: Instant,
     /// When the link will have carried all that has been booked.
     booked_until: Arc<Mutex<Instant>>,
 }
 
 impl Throttle {
     pub(super) fn new(rate: ByteRate) -> Self {
-        Self { rate, booked_until: Arc::new(Mutex::new(Instant::now())) }
+        let now = Instant::now();
+        Self { rate, first_beat: now, booked_until: Arc::new(Mutex::new(now)) }
     }
 
     /// The most that one user takes before the next has its turn.
@@ -39,10 +44,15 @@ impl Throttle {
             let now = Instant::now();
             let wait = self.book(ByteCount(turn as u64), now).saturating_sub(BURST);
             if !wait.is_zero() {
-                tokio::time::sleep_until(now + wait).await;
+                tokio::time::sleep_until(self.beat_after(now + wait)).await;
             }
             bytes -= turn;
         }
+    }
+
+    fn beat_after(&self, moment: Instant) -> Instant {
+        let since_beat = (moment - self.first_beat).as_nanos() % BEAT.as_nanos();
+        moment + BEAT - Duration::from_nanos(since_beat as u64)
     }
 
     /// How long from `now` the link needs to carry `bytes`, after all that came before.
