@@ -2,6 +2,7 @@
 
 mod allocator;
 mod commands;
+mod slice;
 
 use std::process::ExitCode;
 

@@ -127,6 +127,7 @@ impl Coordinator {
         let config = configure(self.node.config.as_deref(), &self)?;
         become_node();
         crate::allocator::use_mimalloc();
+        crate::slice::shorten();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let Err(error) = runtime.block_on(regrow_coordinator::run(config)) else { return Ok(()) };
         // Its log may be on the disk that has just filled up.
