@@ -23,7 +23,9 @@ pub enum Event {
     Report(SessionId, Report),
     /// A worker's connection has ended.
     SessionEnded(SessionId),
-    /// The store now has the writes of every [`Batch`] up to the one with this number.
+    /// The store now has the writes of every [`Batch`] up to the one with this number. It is due
+    /// for batches without writes too, and its time may not be later than when the actions of those
+    /// that it newly covers were taken.
     Applied(u64),
     /// Time has passed. Due every [`crate::Core::TICK`].
     Tick,

@@ -2,20 +2,24 @@
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use regrow_core::{
-    Action, ByteCount, ByteRate, ClusterId, Core, Epoch, ErrorKind, Event, Hello, Incarnation,
-    JobSpec, Limits, MemoryStore, Naming, Peer, Recipe, RecipeRef, Report, Request, RequestId,
-    RequestToken, Response, Result, SessionId, Settings, StageSpec, WorkerInfo, policy,
+    Action, AttemptResult, ByteCount, ByteRate, ChunkDigests, ClusterId, Command, Core, Epoch,
+    ErrorKind, Event, Hello, Incarnation, JobSpec, Limits, MemoryStore, Naming, Outcome, Peer,
+    Recipe, RecipeRef, Report, Request, RequestId, RequestToken, Response, Result, SessionId,
+    Settings, StageSpec, Success, WorkerInfo, policy,
 };
 
 const CLUSTER: ClusterId = ClusterId(1);
 
 fn core() -> Core {
+    core_over(MemoryStore::default())
+}
+
+fn core_over(store: MemoryStore) -> Core {
     let (budget, worker_timeout) = (Duration::from_secs(1), Duration::from_secs(1));
     let settings = Settings { budget, budget_slots: 1, durable_rate: ByteRate(1), worker_timeout };
-    let store = MemoryStore::default();
     store.apply(Core::create(CLUSTER, &settings));
     Core::recover(Box::new(store), Epoch(1), policy::shipped()).unwrap()
 }
@@ -30,6 +34,35 @@ fn add_recipe(token: u128, command: &[&str]) -> Request {
     let command = command.iter().map(ToString::to_string).collect();
     let recipe = Recipe { command, ..Recipe::default() };
     Request::AddRecipe { token: RequestToken(token), name: "clean".into(), recipe }
+}
+
+fn worker() -> WorkerInfo {
+    let (name, address, host, socket) = Default::default();
+    WorkerInfo {
+        peer: Arc::new(Peer { name, address, host, socket }),
+        incarnation: Incarnation(1),
+        rack: String::new(),
+        pid: 1,
+        dir: String::new(),
+        memory: ByteCount::mib(64),
+        slots: 1,
+        can_pin: true,
+        warnings: Vec::new(),
+    }
+}
+
+fn stage(number: u32) -> StageSpec {
+    StageSpec {
+        name: number.to_string(),
+        recipe: RecipeRef::Named("clean".into()),
+        arguments: vec![number.to_string()],
+        tasks: None,
+        outputs: 1,
+        inputs: Vec::new(),
+        naming: Naming::Unnamed,
+        keep: None,
+        limits: Limits::default(),
+    }
 }
 
 #[test]
@@ -49,17 +82,6 @@ fn a_small_request_for_a_job_that_is_too_large_to_log_is_refused() {
     let mut core = core();
     // Arguments for `env` are code, so each stage gets its own copy of the recipe.
     ask(&mut core, add_recipe(1, &["env", &"x".repeat(1_000_000)])).unwrap();
-    let stage = |number: u32| StageSpec {
-        name: number.to_string(),
-        recipe: RecipeRef::Named("clean".into()),
-        arguments: vec![number.to_string()],
-        tasks: None,
-        outputs: 1,
-        inputs: Vec::new(),
-        naming: Naming::Unnamed,
-        keep: None,
-        limits: Limits::default(),
-    };
     let mut submit = |token, count| {
         let job = JobSpec { name: "job".into(), stages: (0..count).map(stage).collect() };
         ask(&mut core, Request::Submit { token: RequestToken(token), job }).map(drop)
@@ -71,20 +93,8 @@ fn a_small_request_for_a_job_that_is_too_large_to_log_is_refused() {
 #[test]
 fn no_upload_goes_to_a_worker_that_may_still_write_for_another_cluster() {
     let mut core = core();
-    let (name, address, host, socket) = Default::default();
-    let worker = WorkerInfo {
-        peer: Arc::new(Peer { name, address, host, socket }),
-        incarnation: Incarnation(1),
-        rack: String::new(),
-        pid: 1,
-        dir: String::new(),
-        memory: ByteCount::mib(64),
-        slots: 1,
-        can_pin: true,
-        warnings: Vec::new(),
-    };
     let mut begin_after_hello = |session, cluster| {
-        let (worker, cluster) = (worker.clone(), Some(cluster));
+        let (worker, cluster) = (worker(), Some(cluster));
         let hello = Hello { worker, cluster, running: vec![], finished: vec![] };
         core.handle(Duration::ZERO, Event::Report(session, Report::Hello(Box::new(hello))));
         let path = "/bucket/key".parse().unwrap();
@@ -92,4 +102,50 @@ fn no_upload_goes_to_a_worker_that_may_still_write_for_another_cluster() {
     };
     assert!(begin_after_hello(SessionId(1), ClusterId(2)).unwrap_err().is_retryable());
     begin_after_hello(SessionId(2), CLUSTER).unwrap();
+}
+
+#[test]
+fn a_commit_is_awaited_only_once_a_slot_has_nothing_else_to_run() {
+    let store = MemoryStore::default();
+    let mut core = core_over(store.clone());
+    let hello = Hello { worker: worker(), cluster: None, running: vec![], finished: vec![] };
+    for report in [Report::Hello(Box::new(hello)), Report::InventoryDone] {
+        core.handle(Duration::ZERO, Event::Report(SessionId(1), report));
+    }
+    core.handle(Duration::ZERO, Event::Request(RequestId(1), Box::new(add_recipe(1, &["true"]))));
+    let job =
+        JobSpec { name: "job".into(), stages: vec![StageSpec { tasks: Some(20), ..stage(0) }] };
+    let submit = Box::new(Request::Submit { token: RequestToken(2), job });
+    let mut sent = VecDeque::new();
+    let mut step = |event: Option<Event>, is_committed: bool| {
+        let finish = || {
+            let (outputs, waited, run_time) = Default::default();
+            let mut success =
+                Success { outputs, waited, run_time, runtime: None, repeatable: true };
+            success.outputs.push(ChunkDigests::of(b"").content());
+            let (attempt, outcome) = (sent.pop_front().unwrap(), Outcome::Succeeded(success));
+            Event::Report(
+                SessionId(1),
+                Report::Finished(Box::new(AttemptResult { attempt, outcome })),
+            )
+        };
+        core.handle(Duration::ZERO, event.unwrap_or_else(finish));
+        let batch = core.take_batch().unwrap();
+        for action in batch.actions {
+            if let Action::Command(_, Command::Run(spec)) = action {
+                sent.push_back(spec.attempt);
+            }
+        }
+        if is_committed {
+            store.apply(batch.writes);
+            core.handle(Duration::ZERO, Event::Applied(batch.number));
+        }
+        core.take_haste()
+    };
+    assert!(step(Some(Event::Request(RequestId(2), submit)), true));
+    // The recipe's trial.
+    step(None, true);
+    assert!(!step(None, true), "the worker goes on with the attempt that it had in line");
+    assert!(!step(None, false));
+    assert!(step(None, false), "the attempt that it should go on with has not been sent");
 }

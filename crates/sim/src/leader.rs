@@ -133,29 +133,26 @@ impl World {
     }
 
     /// Applies the oldest batch. From here on what it says is true, whether anyone hears it or not.
-    fn log_next_batch(&mut self) -> (Vec<Action>, Option<u64>) {
+    fn log_next_batch(&mut self) -> (Vec<Action>, u64) {
         let leader = self.leader.as_mut().expect("there is a leader");
         let Batch { number, writes, actions } =
             leader.uncommitted.pop_front().expect("a batch is on its way");
-        let applied = (!writes.is_empty()).then_some(number);
         self.store.apply(writes);
         let request = |id| match leader.unanswered.get(&id) {
             Some((request, _)) => &**request,
             None => panic!("{id:?} was answered twice"),
         };
         self.oracle.observe(&actions, request, &self.durable);
-        (actions, applied)
+        (actions, number)
     }
 
     pub(crate) fn commit_batch(&mut self, epoch: Epoch) {
         if self.leader_of(epoch).is_none() {
             return;
         }
-        let (actions, applied) = self.log_next_batch();
+        let (actions, number) = self.log_next_batch();
         actions.into_iter().for_each(|action| self.carry_out(action));
-        if let Some(number) = applied {
-            self.tell_leader(epoch, Event::Applied(number));
-        }
+        self.tell_leader(epoch, Event::Applied(number));
     }
 
     fn carry_out(&mut self, action: Action) {

@@ -3,6 +3,7 @@
 mod callers;
 mod commit;
 mod cover;
+mod crowding;
 mod office;
 mod trace;
 mod watchdog;

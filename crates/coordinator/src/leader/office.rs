@@ -1,7 +1,8 @@
 //! The core's event loop, from one election to the next.
 //!
 //! One group of batches is in the log at a time. While it is being fsynced the core goes on, and
-//! what it emits gathers into the next group, so the busier the leader, the larger its commits.
+//! what it emits gathers into the next group, so the busier the leader, the larger its commits. A
+//! group that nothing waits for lingers a little for the same effect, if CPU is short.
 
 use std::{collections::VecDeque, pin::Pin, time::Duration};
 
@@ -16,6 +17,7 @@ use tokio::{
 use super::{
     callers::{Callers, Inbox, Input},
     commit::{Deposed, Term},
+    crowding::Crowding,
     trace::Trace,
     watchdog::Pulse,
 };
@@ -29,6 +31,8 @@ const INPUTS_PER_BATCH_MAX: usize = 256;
 /// A group this large takes no more batches.
 const GROUP_BYTES: usize = 1 << 20;
 const GROUP_ACTIONS: usize = 16_384;
+/// How long a group that nothing waits for is kept from the log, when CPU is short.
+const LINGER_MAX: Duration = Duration::from_millis(12);
 /// With this many groups waiting the core takes no input, which pushes back on callers.
 const WAITING_GROUPS_MAX: usize = 4;
 /// The most that the core's clock moves at once. A leader that was paused or overloaded has not
@@ -55,6 +59,9 @@ struct Office<'a> {
     /// The stamp of the last proposal made.
     stamp: Stamp,
     waiting: VecDeque<Group>,
+    /// When the groups that are waiting must go to the log.
+    due: Instant,
+    crowding: Crowding,
     elapsed: Duration,
     clock_read: Instant,
 }
@@ -89,6 +96,8 @@ pub(super) async fn hold(
         is_in_touch: false,
         stamp,
         waiting: VecDeque::new(),
+        due: Instant::now(),
+        crowding: Crowding::new(),
         elapsed: Duration::ZERO,
         clock_read: Instant::now(),
     };
@@ -108,6 +117,7 @@ impl<'a> Office<'a> {
         let mut arrived = Vec::new();
         loop {
             let has_room = self.waiting.len() < WAITING_GROUPS_MAX || !self.is_in_touch;
+            let is_lingering = in_flight.is_none() && !self.waiting.is_empty();
             tokio::select! {
                 biased;
                 Some(group) = OptionFuture::from(in_flight.as_mut()) => {
@@ -119,6 +129,7 @@ impl<'a> Office<'a> {
                     // Slow ticks would otherwise follow each other, with no input in between.
                     ticks.reset();
                 }
+                () = tokio::time::sleep_until(self.due), if is_lingering => {}
                 _ = inputs.recv_many(&mut arrived, INPUTS_PER_BATCH_MAX), if has_room => {
                     self.advance_clock();
                     arrived.drain(..).for_each(|input| self.take(input));
@@ -129,7 +140,10 @@ impl<'a> Office<'a> {
                 self.gather(batch);
             }
             self.send_commands();
-            if in_flight.is_none() {
+            if self.core.take_haste() || self.waiting.len() > 1 || self.core.is_behind() {
+                self.due = self.due.min(Instant::now());
+            }
+            if in_flight.is_none() && self.due <= Instant::now() {
                 // Only here, since a commit that never ends is as bad as a core that never returns.
                 self.term.pulse.beat();
                 in_flight = self.waiting.pop_front().map(|group| self.commit(group));
@@ -192,6 +206,10 @@ impl<'a> Office<'a> {
         let is_open = |group: &mut Group| {
             group.writes.len() < GROUP_BYTES && group.actions.len() < GROUP_ACTIONS
         };
+        if self.waiting.is_empty() {
+            let linger = if self.crowding.is_crowded() { LINGER_MAX } else { Duration::ZERO };
+            self.due = Instant::now() + linger;
+        }
         let mut group = self.waiting.pop_back_if(is_open).unwrap_or_default();
         group.last_batch = batch.number;
         group.writes = encode_writes(batch.writes, group.writes);
@@ -222,6 +240,8 @@ impl<'a> Office<'a> {
     }
 
     fn release(&mut self, group: Group) {
+        // Not after: the core takes this for a time before which no worker had these commands.
+        self.advance_clock();
         for action in group.actions {
             match action {
                 Action::Reply(request, answer) => self.callers.reply(request, answer),
@@ -232,7 +252,6 @@ impl<'a> Office<'a> {
         }
         self.send_commands();
         self.trace.flush();
-        self.advance_clock();
         self.handle(Event::Applied(group.last_batch));
     }
 

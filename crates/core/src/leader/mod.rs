@@ -18,6 +18,7 @@ mod inventory;
 mod jobs;
 mod link;
 mod namespace;
+mod outgoing;
 mod placement;
 mod plan;
 mod racks;
@@ -75,6 +76,7 @@ pub struct Core {
     timers: BTreeMap<(Moment, u64), Timer>,
     totals: Totals,
     actions: Vec<Action>,
+    outgoing: outgoing::Outgoing,
 }
 
 /// Something to do later. Each checks, when it fires, whether it still applies.
@@ -126,6 +128,7 @@ impl Core {
             timers: BTreeMap::new(),
             totals: Totals::default(),
             actions: Vec::new(),
+            outgoing: Default::default(),
             sequence: 0,
             started: now,
             now,
@@ -144,9 +147,12 @@ impl Core {
         self.now = self.now.max(self.started + elapsed);
         match event {
             Event::Request(id, request) => self.on_request(id, *request),
-            Event::Report(session, report) => self.on_report(session, report),
+            Event::Report(session, report) => {
+                self.hasten_for(session, &report);
+                self.on_report(session, report);
+            }
             Event::SessionEnded(session) => self.lose_session(session),
-            Event::Applied(batch) => self.catalog.applied(batch),
+            Event::Applied(batch) => self.on_applied(batch),
             Event::Tick => self.on_tick(),
         }
     }
@@ -170,7 +176,9 @@ impl Core {
             return None;
         }
         let (number, writes) = self.catalog.take_writes();
-        Some(Batch { number, writes, actions: mem::take(&mut self.actions) })
+        let batch = Batch { number, writes, actions: mem::take(&mut self.actions) };
+        self.note_outgoing(&batch);
+        Some(batch)
     }
 
     /// Whether it has put work off so as not to delay a batch. If so, [`Core::take_batch`] is worth

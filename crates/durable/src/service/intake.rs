@@ -11,7 +11,10 @@ use s3s::{
     s3_error,
 };
 
-use super::{blocking, checksums::Checksums, direct::DirectFile, disk::Staged, disk_error, throttle::Throttle};
+use super::{
+    blocking, checksums::Checksums, direct::DirectFile, disk::Staged, disk_error,
+    throttle::Throttle,
+};
 
 /// S3's own limit on one PUT or part.
 const BODY_MAX: u64 = 5 << 30;

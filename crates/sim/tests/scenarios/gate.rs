@@ -1,7 +1,7 @@
 //! The gate keeps the budget, whatever becomes of the cuts that should keep it open.
 
-use regrow_core::{ByteCount, ByteRate, JobState};
-use regrow_sim::{Config, Health, Work, World, stage};
+use regrow_core::{ByteCount, ByteRate, JobState, Mapping};
+use regrow_sim::{Config, Health, Work, World, input, stage};
 
 use crate::rig::*;
 
@@ -80,4 +80,16 @@ fn one_huge_cut_does_not_keep_the_link_from_other_jobs() {
 
     // The other job's cut alone takes 48 seconds.
     assert!(world.await_job(small).elapsed < SECOND * 40);
+}
+
+#[test]
+fn a_slow_log_does_not_make_a_stage_seem_narrow() {
+    let commit_delay = SECOND / 1000..SECOND * 2 / 5;
+    let mut world =
+        World::new(Config { commit_delay, uses_spare_bandwidth: false, ..without_cuts() });
+    run(&mut world, chain(1, 1, "/approved"));
+    let brief = Work { time: SECOND / 20, ..WORK };
+    let gather = stage("gather", 1, brief, vec![input("wide", Mapping::Broadcast)]);
+    run(&mut world, vec![stage("wide", 4, brief, vec![]), kept_in("/out", gather)]);
+    assert!(world.stat(&part("/out", 0)).unwrap().exposure <= brief.time * 2);
 }
