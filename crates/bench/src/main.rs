@@ -9,6 +9,7 @@ mod demo;
 mod machine;
 mod marlow;
 mod metadata;
+mod model;
 mod no_store;
 mod outcome;
 mod pipelines;
@@ -47,6 +48,8 @@ enum Command {
     Pressure(pressure::Arguments),
     /// A day of 400 workers in the simulator, under each policy for choosing checkpoints
     Marlow(marlow::Arguments),
+    /// The main job in the simulator, to compare ways of scheduling it in seconds
+    Model(model::Arguments),
     /// The coordinators as they fill with 50 million files: rate, latency, size and failover
     Metadata(metadata::Arguments),
     /// Up to a thousand real nodes, which then lose 12% of their workers and their leader
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
         Command::Recovery(arguments) => machine::until_interrupted(recovery::run(arguments)),
         Command::Pressure(arguments) => machine::until_interrupted(pressure::run(arguments)),
         Command::Marlow(arguments) => marlow::run(&arguments),
+        Command::Model(arguments) => model::run(&arguments),
         Command::Metadata(arguments) => machine::until_interrupted(metadata::run(arguments)),
         Command::Scale(arguments) => machine::until_interrupted(scale::run(arguments)),
         Command::Plots(arguments) => plots::run(&arguments),

@@ -23,11 +23,15 @@ pub(crate) struct Ratios {
 
 impl Ratios {
     pub(crate) fn of(run: &Run) -> Self {
-        let written = run.tasks.iter().map(|task| task.written).sum();
-        let stages = run.tasks.chunk_by(|one, other| one.stage == other.stage);
+        Self::of_tasks(&run.tasks, run.outcome.elapsed)
+    }
+
+    pub(crate) fn of_tasks(tasks: &[TaskRecord], elapsed: Duration) -> Self {
+        let written = tasks.iter().map(|task| task.written).sum();
+        let stages = tasks.chunk_by(|one, other| one.stage == other.stage);
         let charges: Vec<_> = stages.map(charge).collect();
         Self {
-            write_rate: ByteRate::of(written, run.outcome.elapsed),
+            write_rate: ByteRate::of(written, elapsed),
             mean_charge: charges.iter().sum::<Duration>() / charges.len() as u32,
         }
     }

@@ -20,6 +20,6 @@ mod world;
 
 pub use durable::Health;
 pub use oracle::History;
-pub use program::{Behaviour, Work, input, stage};
+pub use program::{Behaviour, Skew, Work, input, stage};
 pub use worker::WorkerId;
 pub use world::{Answer, Config, PolicyMaker, World};

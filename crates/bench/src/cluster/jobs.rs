@@ -9,16 +9,16 @@ use regrow_core::{
 use crate::workload::{Input, Operator, SCRATCH, StageIndex, Workload};
 
 /// Turns a workload's jobs into specs, in order.
-pub(super) struct Translator<'a> {
-    pub(super) workload: &'a Workload,
+pub(crate) struct Translator<'a> {
+    pub(crate) workload: &'a Workload,
     /// The operator's binary, uploaded, with no arguments yet.
-    pub(super) program: &'a Recipe,
+    pub(crate) program: &'a Recipe,
     /// The ids of the jobs before, by which hand-offs name them.
-    pub(super) submitted: Vec<JobId>,
+    pub(crate) submitted: Vec<JobId>,
 }
 
 impl Translator<'_> {
-    pub(super) fn next_job(&self) -> Result<JobSpec> {
+    pub(crate) fn next_job(&self) -> Result<JobSpec> {
         let job = self.submitted.len();
         let stages = 0..self.workload.jobs[job].stages.len();
         let stages = stages.map(|stage| self.stage(StageIndex { job, stage }));

@@ -13,6 +13,7 @@ use anyhow::{Result, ensure};
 use regrow::local::Options;
 use regrow_core::{ByteCount, Totals};
 
+pub(crate) use jobs::Translator;
 pub(crate) use testbed::Testbed;
 
 use crate::{

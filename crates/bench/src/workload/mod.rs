@@ -167,7 +167,7 @@ impl Workload {
     }
 
     /// What each task of a stage with this input is expected to read.
-    fn input_sizes(&self, input: &Input) -> Vec<ByteCount> {
+    pub(crate) fn input_sizes(&self, input: &Input) -> Vec<ByteCount> {
         match input {
             Input::Stored(files) => files.iter().map(|&file| self.stored[file].size).collect(),
             Input::OneToOne(source) => self.stage(*source).task_sizes.clone(),

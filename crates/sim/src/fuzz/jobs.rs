@@ -116,6 +116,7 @@ impl JobDrawer<'_> {
             time: self.config.settings.budget.mul_f64(budgets).max(Duration::from_micros(1)),
             bytes: self.task_bytes_max.scaled(share / 2.0),
             spread: *[0.0, 0.3, 0.9].choose(self.random).expect("there are some"),
+            skew: crate::Skew::None,
         }
     }
 

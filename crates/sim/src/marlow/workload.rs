@@ -70,7 +70,7 @@ impl Job {
             let bytes = own.bytes.scaled(1.0 / f64::from(own.tasks));
             let mapping = if own.is_shuffle { Mapping::Shuffle } else { Mapping::OneToOne };
             let inputs = index.checked_sub(1).map(|before| input(&before.to_string(), mapping));
-            let work = Work { time: own.time, bytes, spread };
+            let work = Work { spread, ..Work::even(own.time, bytes) };
             let mut spec = stage(&index.to_string(), own.tasks, work, Vec::from_iter(inputs));
             match self.stages.get(index + 1) {
                 Some(next) if next.is_shuffle => spec.outputs = next.tasks,

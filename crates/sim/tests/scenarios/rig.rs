@@ -9,7 +9,7 @@ use regrow_sim::{Behaviour, Config, Work, WorkerId, World, input, policies::Gate
 
 pub(crate) const SECOND: Duration = Duration::from_secs(1);
 pub(crate) const MIB: ByteCount = ByteCount::mib(1);
-pub(crate) const WORK: Work = Work { time: SECOND, bytes: MIB, spread: 0.0 };
+pub(crate) const WORK: Work = Work::even(SECOND, MIB);
 
 /// Makes no checkpoint that the gate does not force, so that a story knows what is durable.
 pub(crate) fn without_cuts() -> Config {
