@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use regrow_core::{
     AttemptId, AttemptKey, AttemptResult, ClusterId, FileRef, Hello, Outcome, Report, WorkerInfo,
 };
+use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -33,8 +34,15 @@ pub(crate) struct Holdings {
 struct State {
     cluster: Option<ClusterId>,
     copies: HashMap<FileRef, Arc<FileCopy>>,
-    running: BTreeMap<AttemptId, (AttemptKey, CancellationToken)>,
+    running: BTreeMap<AttemptId, Running>,
     finished: BTreeMap<AttemptId, AttemptResult>,
+}
+
+struct Running {
+    attempt: AttemptKey,
+    settled: CancellationToken,
+    /// Tells the attempt that follows it of its outputs.
+    follower: Option<oneshot::Sender<Vec<FileRef>>>,
 }
 
 impl Holdings {
@@ -56,7 +64,7 @@ impl Holdings {
         Hello {
             worker,
             cluster: *cluster,
-            running: running.values().map(|(attempt, _)| *attempt).collect(),
+            running: running.values().map(|running| running.attempt).collect(),
             finished: finished.values().cloned().collect(),
         }
     }
@@ -74,7 +82,7 @@ impl Holdings {
     pub(crate) fn reset(&self, cluster: Option<ClusterId>) {
         let old = std::mem::replace(&mut *self.state.lock(), State { cluster, ..State::default() });
         self.trace.record(Change::Emptied, []);
-        old.running.values().for_each(|(_, settled)| settled.cancel());
+        old.running.values().for_each(|running| running.settled.cancel());
     }
 
     pub(crate) fn copy(&self, file: &FileRef) -> Option<Arc<FileCopy>> {
@@ -114,21 +122,38 @@ impl Holdings {
             return None;
         }
         let settled = CancellationToken::new();
-        state.running.insert(attempt.id, (attempt, settled.clone()));
+        let running = Running { attempt, settled: settled.clone(), follower: None };
+        state.running.insert(attempt.id, running);
         Some(settled)
+    }
+
+    /// An attempt's outputs, once its result has been reported. There are none unless it succeeds.
+    pub(crate) fn await_outputs(
+        &self,
+        attempt: AttemptId,
+    ) -> impl Future<Output = Vec<FileRef>> + use<> {
+        let (follower, outputs) = oneshot::channel();
+        let mut state = self.state.lock();
+        if let Some(running) = state.running.get_mut(&attempt) {
+            running.follower = Some(follower);
+        } else if let Some(result) = state.finished.get(&attempt) {
+            let _ = follower.send(outputs_of(result).collect());
+        }
+        async { outputs.await.unwrap_or_default() }
     }
 
     /// Keeps an attempt's outputs and reports its result, unless it was settled first.
     pub(crate) fn finish(&self, result: AttemptResult, outputs: Vec<Arc<FileCopy>>) {
         let mut state = self.state.lock();
-        if state.running.remove(&result.attempt.id).is_none() {
-            return;
-        }
+        let Some(running) = state.running.remove(&result.attempt.id) else { return };
         for (file, copy) in outputs_of(&result).zip(outputs) {
             state.copies.entry(file).or_insert(copy);
         }
         self.trace.record(Change::Kept, outputs_of(&result));
         state.finished.insert(result.attempt.id, result.clone());
+        if let Some(follower) = running.follower {
+            let _ = follower.send(outputs_of(&result).collect());
+        }
         self.outbox.send(Report::Finished(Box::new(result)));
     }
 
@@ -136,8 +161,8 @@ impl Holdings {
         let mut state = self.state.lock();
         for attempt in attempts {
             state.finished.remove(attempt);
-            if let Some((_, settled)) = state.running.remove(attempt) {
-                settled.cancel();
+            if let Some(running) = state.running.remove(attempt) {
+                running.settled.cancel();
             }
         }
     }

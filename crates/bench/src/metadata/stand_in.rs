@@ -78,7 +78,9 @@ pub(super) struct StandIn {
 struct Running {
     key: AttemptKey,
     outputs: u32,
+    waited: Duration,
     run_time: Duration,
+    unsaved_inputs: Vec<FileRef>,
 }
 
 impl StandIn {
@@ -208,8 +210,24 @@ impl StandIn {
             let _ = outbox.send(Report::Gained(gained));
         }
         let run_time = Duration::from_millis(rand::random_range(RUN_TIME_MS));
-        let running = Running { key: spec.attempt, outputs: spec.outputs, run_time };
-        self.running.insert((Instant::now() + run_time, spec.attempt.id), running);
+        let now = Instant::now();
+        let followed = spec.follows.and_then(|it| self.end_and_outputs(it.attempt));
+        let (start, unsaved_inputs) = followed.unwrap_or((now, Vec::new()));
+        let (key, waited) = (spec.attempt, start.saturating_duration_since(now));
+        let running = Running { key, outputs: spec.outputs, waited, run_time, unsaved_inputs };
+        self.running.insert((now + waited + run_time, key.id), running);
+    }
+
+    fn end_and_outputs(&self, attempt: AttemptId) -> Option<(Instant, Vec<FileRef>)> {
+        let running = self.running.iter().find(|((_, id), _)| *id == attempt);
+        let (end, task, outputs) = match (running, self.finished.get(&attempt)) {
+            (Some((&(end, _), running)), _) => (end, running.key.task, running.outputs),
+            (_, Some((AttemptResult { attempt, outcome: Outcome::Succeeded(success) }, end))) => {
+                (*end, attempt.task, success.outputs.len() as u32)
+            }
+            _ => return None,
+        };
+        Some((end, (0..outputs).map(|output| copy_of(task.output(output))).collect()))
     }
 
     fn hold(&mut self, file: FileId) -> bool {
@@ -221,12 +239,18 @@ impl StandIn {
     fn finish_tasks(&mut self, outbox: &Outbox) {
         let now = Instant::now();
         while let Some(due) = self.running.first_entry().filter(|due| due.key().0 <= now) {
-            let Running { key, outputs, run_time } = due.remove();
+            let Running { key, outputs, waited, run_time, unsaved_inputs } = due.remove();
             let files = (0..outputs).map(|output| key.task.output(output));
             files.clone().for_each(|file| _ = self.hold(file));
             let outputs = files.map(content_of).collect();
-            let waited = Duration::ZERO;
-            let success = Success { outputs, waited, run_time, runtime: None, repeatable: true };
+            let success = Success {
+                outputs,
+                waited,
+                run_time,
+                runtime: None,
+                repeatable: true,
+                unsaved_inputs,
+            };
             let result = AttemptResult { attempt: key, outcome: Outcome::Succeeded(success) };
             self.observed.first_runs.fetch_add(u64::from(is_first(key)), Relaxed);
             self.finished.insert(key.id, (result.clone(), now));

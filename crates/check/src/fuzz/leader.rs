@@ -170,6 +170,7 @@ impl<'a> World<'a> {
                     run_time: self.said(Duration::from_secs(1)),
                     runtime: self.said(None),
                     repeatable: self.said(true),
+                    unsaved_inputs: self.said(Vec::new()),
                 };
                 let outcome = self.said(Outcome::Succeeded(success));
                 let purpose = self.said(task.attempt.purpose);

@@ -10,11 +10,12 @@ use smallvec::SmallVec;
 use super::{
     Core,
     copies::footprint,
+    lanes::Follower,
     runs::{RunState, Urgency},
 };
 use crate::{
-    AttemptId, AttemptKey, ByteCount, Command, ErrorKind, FileId, Input, Moment, Purpose, Seed,
-    SessionId, TaskId, TaskSpec, graph::Stage,
+    AttemptId, AttemptKey, ByteCount, Command, ErrorKind, FileId, Follows, Input, Moment, Purpose,
+    Seed, SessionId, TaskId, TaskSpec, graph::Stage,
 };
 
 /// A task that has been running on this many workers when they were lost is taken to be the cause.
@@ -25,7 +26,7 @@ const OUTPUT_ESTIMATE_MIN: ByteCount = ByteCount::mib(1);
 /// A run that must fetch anyway looks for an emptier worker if its own would be fuller than this.
 const CROWDED: f64 = 0.3;
 /// One whose inputs are there does so above this share, and leaves if it finds this much more room.
-const CROWDED_HOME: f64 = 0.7;
+pub(super) const CROWDED_HOME: f64 = 0.7;
 const GAIN_TO_LEAVE_HOME: f64 = 0.15;
 /// A run leaves its job's rack if it finds no worker there that it would fill less than this.
 const CROWDED_RACK: f64 = 0.6;
@@ -43,13 +44,23 @@ pub(super) struct Attempt {
     pub(super) bytes: ByteCount,
     /// How much of that the worker did not hold when it was sent.
     pub(super) new_bytes: ByteCount,
+    /// How much of that is set aside for its outputs.
+    pub(super) outputs: ByteCount,
     /// The copies that it was told to fetch from.
     pub(super) sources: Vec<(FileId, SessionId)>,
+    pub(super) follower: Option<Box<Follower>>,
+}
+
+impl Attempt {
+    /// It and its follower.
+    pub(super) fn lane(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.follower.as_ref().map(|follower| &follower.attempt))
+    }
 }
 
 /// The memory that a run needs.
-struct Demand {
-    inputs: ByteCount,
+pub(super) struct Demand {
+    pub(super) inputs: ByteCount,
     /// What its outputs are known to need at least, and a guess at what they will.
     outputs_min: ByteCount,
     outputs_guess: ByteCount,
@@ -61,20 +72,26 @@ impl Demand {
     }
 
     /// What to reserve for its outputs on a worker with this much memory.
-    fn outputs_within(&self, memory: ByteCount) -> ByteCount {
+    pub(super) fn outputs_within(&self, memory: ByteCount) -> ByteCount {
         self.outputs_guess.min(memory.saturating_sub(self.inputs).scaled(0.5)).max(self.outputs_min)
     }
 }
 
 impl Core {
     fn demand(&self, task: TaskId) -> Demand {
+        self.demand_with(task, ByteCount::ZERO)
+    }
+
+    /// That of a task whose inputs that are not saved yet are guessed to be of this size.
+    pub(super) fn demand_with(&self, task: TaskId, unsaved: ByteCount) -> Demand {
         let stage = &self.graph[task.stage];
         // A worker holds a file once, however many of the task's inputs name it.
         let mut files: SmallVec<[FileId; 32]> = stage.plan.inputs_of(task.index).collect();
         files.sort_unstable();
         files.dedup();
-        let inputs = files.into_iter().map(|file| footprint(self.graph[file].content.size)).sum();
-        let setbacks = self.runs.by_task[&task].setbacks.as_ref();
+        let saved = files.into_iter().filter_map(|file| self.graph.file(file));
+        let inputs = unsaved + saved.map(|file| footprint(file.content.size)).sum();
+        let setbacks = self.runs.by_task.get(&task).and_then(|run| run.setbacks.as_ref());
         let outgrown = setbacks.map(|setbacks| setbacks.output_bytes).unwrap_or_default();
         let (known, outputs_guess) = match stage.task(task.index) {
             Some(saved) => {
@@ -237,38 +254,56 @@ impl Core {
         outputs: ByteCount,
     ) {
         let id = AttemptId { epoch: self.epoch, sequence: self.next_sequence() };
-        let spec = self.task_spec(id, task, outputs);
-        let (mut fetched, mut sources) = (ByteCount::ZERO, Vec::new());
-        for input in self.graph[task.stage].plan.inputs_of(task.index) {
-            // A local copy counts as a source too, in case the worker turns out not to have it.
-            sources.extend(self.offered_holders(input).map(|holder| (input, holder)));
-            if self.workers[session].copies.contains(&input) {
-                sources.push((input, session));
-            } else {
-                fetched += footprint(self.graph[input].content.size);
-            }
-        }
-        self.totals.bytes_fetched += fetched;
-        let (sent, bytes, new_bytes) = (Some(self.now), inputs + outputs, fetched + outputs);
-        self.track(id, Attempt { task, session, sent, bytes, new_bytes, sources });
+        let spec = self.task_spec(id, task, outputs, None);
+        let attempt = self.new_attempt(task, session, inputs, outputs);
+        self.totals.bytes_fetched += attempt.new_bytes.saturating_sub(outputs);
+        self.track(id, attempt);
         // The drops go first, or the worker would say that it is short and have as much evicted again.
         self.make_room_on(session);
         self.command(session, Command::Run(Box::new(spec)));
     }
 
-    fn task_spec(&mut self, id: AttemptId, task: TaskId, output_estimate: ByteCount) -> TaskSpec {
+    pub(super) fn new_attempt(
+        &self,
+        task: TaskId,
+        session: SessionId,
+        inputs: ByteCount,
+        outputs: ByteCount,
+    ) -> Attempt {
+        let (mut new_bytes, mut sources) = (outputs, Vec::new());
+        for input in self.graph[task.stage].plan.inputs_of(task.index) {
+            let Some(file) = self.graph.file(input) else { continue };
+            // A local copy counts as a source too, in case the worker turns out not to have it.
+            sources.extend(self.offered_holders(input).map(|holder| (input, holder)));
+            if self.workers[session].copies.contains(&input) {
+                sources.push((input, session));
+            } else {
+                new_bytes += footprint(file.content.size);
+            }
+        }
+        let (sent, bytes) = (Some(self.now), inputs + outputs);
+        Attempt { task, session, sent, bytes, new_bytes, outputs, sources, follower: None }
+    }
+
+    pub(super) fn task_spec(
+        &mut self,
+        id: AttemptId,
+        task: TaskId,
+        output_estimate: ByteCount,
+        follows: Option<Follows>,
+    ) -> TaskSpec {
         let plan = self.graph[task.stage].plan.clone();
         let program = plan.program();
         let record = self.recipe(program.recipe);
         let (recipe, is_approved) = (record.recipe.clone(), record.is_approved);
-        let purpose = match self.runs.by_task[&task].purpose {
+        let purpose = match self.runs.by_task.get(&task).map_or(Purpose::First, |run| run.purpose) {
             Purpose::First if !is_approved => Purpose::Trial,
             purpose => purpose,
         };
         let input = |id: FileId| {
-            let file = &self.graph[id];
+            let file = self.graph.file(id)?;
             let keep = file.readers > 1 || file.holders.is_empty();
-            Input { source: self.source(id), keep }
+            Some(Input { source: self.source(id), keep })
         };
         let files = plan.inputs.iter().map(|edge| edge.files_of(task.index, plan.tasks));
         let hash = crate::ContentHash::of(&crate::catalog::encode(&(program.seed, task.index)));
@@ -277,7 +312,7 @@ impl Core {
             recipe,
             arguments: program.arguments.clone(),
             tasks: plan.tasks,
-            inputs: files.map(|files| files.map(input).collect()).collect(),
+            inputs: files.map(|files| files.filter_map(input).collect()).collect(),
             outputs: plan.outputs,
             output_estimate,
             seed: Seed::from(hash),
@@ -287,10 +322,11 @@ impl Core {
             } else {
                 program.limits
             },
+            follows,
         }
     }
 
-    fn track(&mut self, id: AttemptId, attempt: Attempt) {
+    pub(super) fn track(&mut self, id: AttemptId, attempt: Attempt) {
         let session = attempt.session;
         self.runs.run_mut(attempt.task).state = RunState::Dispatched(id);
         self.runs.attempts.insert(id, attempt);
@@ -328,9 +364,12 @@ impl Core {
         }
         self.reset_run(task);
         let demand = self.demand(task);
-        let new_bytes = demand.outputs_within(self.workers[session].info.memory);
-        let (bytes, sources) = (demand.inputs + new_bytes, Vec::new());
-        self.track(key.id, Attempt { task, session, sent: None, bytes, new_bytes, sources });
+        let outputs = demand.outputs_within(self.workers[session].info.memory);
+        let attempt = self.new_attempt(task, session, demand.inputs, outputs);
+        self.track(
+            key.id,
+            Attempt { sent: None, new_bytes: outputs, sources: Vec::new(), ..attempt },
+        );
         true
     }
 
@@ -338,13 +377,16 @@ impl Core {
     pub(super) fn end_attempt(&mut self, id: AttemptId) -> Attempt {
         let attempt = self.runs.attempts.remove(&id).expect("the attempt is under way");
         self.runs.run_mut(attempt.task).state = RunState::Pending;
-        self.workers[attempt.session].attempts.retain(|&other| other != id);
+        let worker = &mut self.workers[attempt.session];
+        worker.attempts.retain(|&other| other != id);
+        worker.followers -= usize::from(attempt.follower.is_some());
         self.note_load(attempt.session);
         attempt
     }
 
     pub(super) fn cancel_attempt(&mut self, id: AttemptId) {
         let attempt = self.end_attempt(id);
+        attempt.follower.iter().for_each(|follower| self.settle_follower(follower));
         self.command(attempt.session, Command::Settle(vec![id]));
     }
 

@@ -16,6 +16,7 @@ mod explain;
 mod file_set;
 mod inventory;
 mod jobs;
+mod lanes;
 mod link;
 mod namespace;
 mod outgoing;

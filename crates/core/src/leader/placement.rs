@@ -1,7 +1,8 @@
 //! Placement: which ready run goes to which worker, and when a queued job may start.
 //!
 //! Runs wait here, not on workers, so the most urgent always goes next. Each worker is sent one
-//! attempt more than it has slots, so that it can fetch inputs and start again without asking.
+//! attempt more than it has slots, so that it can fetch inputs and start again without asking,
+//! unless every slot has a lane to go on with.
 
 use std::{collections::BTreeSet, mem, time::Duration};
 
@@ -24,9 +25,12 @@ const RECALL_AFTER: Duration = Duration::from_millis(100);
 /// New jobs wait while this share of all memory cannot be freed without the link.
 const PINNED_SHARE_MAX: f64 = 0.5;
 /// New jobs wait while there are this many runs for each slot, whatever those are waiting for.
-const RUNS_PER_SLOT: f64 = 2.0;
+const RUNS_PER_SLOT: f64 = 1.4;
 /// If half of all slots are idle all the same, jobs start one at a time, at least this often.
 const STALLED_START_INTERVAL_MAX: Duration = Duration::from_secs(2);
+/// A first run waits for lanes to end for this share of the budget, and then takes a lane's place if
+/// it is the more urgent. That bounds how far lanes get ahead of a stage that must finish to be cut.
+const LANE_PATIENCE_SHARE: f64 = 0.25;
 /// The most tasks that wait for a spare slot to be audited in.
 const AUDITS_WAITING_MAX: usize = 64;
 
@@ -59,6 +63,11 @@ pub(super) enum Affinity {
 }
 
 impl Placement {
+    /// Whether an attempt can wait on this worker.
+    pub(super) fn has_room(&self, session: SessionId) -> bool {
+        self.roomy.contains(&session)
+    }
+
     pub(super) fn sample_for_audit(&mut self, task: TaskId) {
         if self.audits.len() == AUDITS_WAITING_MAX {
             self.audits.remove(0);
@@ -143,7 +152,7 @@ impl Core {
         }
         if load < slots {
             self.placement.idle.insert(session);
-        } else if load < slots + slots.div_ceil(4) {
+        } else if load < slots + slots.div_ceil(4).min(slots.saturating_sub(worker.followers)) {
             self.placement.roomy.insert(session);
         }
     }
@@ -163,6 +172,9 @@ impl Core {
                 && let Some(session) = self.take_turn(Vacancy::FreeSlot)
             {
                 self.assign(rank.task, session);
+            }
+            for session in &changed | &self.placement.changed {
+                self.extend_lanes(session);
             }
             self.fill(Vacancy::Queue, &changed);
             if !self.runs.has_changes() && !self.start_next_job() && !self.start_audit() {
@@ -220,6 +232,22 @@ impl Core {
                 self.assign(own.task, session);
             }
         }
+    }
+
+    /// A ready run that should have the place on this worker that `follower` would take.
+    pub(super) fn run_that_goes_before(
+        &self,
+        follower: TaskId,
+        session: SessionId,
+    ) -> Option<TaskId> {
+        let waiting = [&self.placement.anywhere, &self.workers[session].homed];
+        let rank = Rank::of_first_run(follower, self.graph[follower.stage].plan.program().job);
+        let patience = self.settings.budget.mul_f64(LANE_PATIENCE_SHARE);
+        let goes_before = |other: &&Rank| {
+            let run = &self.runs.by_task[&other.task];
+            **other < rank && (run.purpose == Purpose::Rebuild || self.now - run.since > patience)
+        };
+        Some(waiting.into_iter().filter_map(BTreeSet::first).filter(goes_before).min()?.task)
     }
 
     fn vacant(&self, vacancy: Vacancy) -> &BTreeSet<SessionId> {

@@ -24,7 +24,22 @@ impl Core {
         let AttemptResult { attempt: key, outcome } = result;
         let is_current = |attempt: &Attempt| attempt.session == session && attempt.task == key.task;
         let attempt = self.runs.attempts.get(&key.id).is_some_and(is_current);
-        let attempt = attempt.then(|| self.end_attempt(key.id));
+        let mut attempt = attempt.then(|| self.end_attempt(key.id));
+        let follower = attempt.as_mut().and_then(|attempt| attempt.follower.take());
+        self.on_outcome(session, key, attempt, outcome);
+        if let Some(follower) = follower {
+            self.promote_or_settle(*follower);
+        }
+    }
+
+    /// `attempt` is none if this leader had given it up, or never knew of it.
+    fn on_outcome(
+        &mut self,
+        session: SessionId,
+        key: AttemptKey,
+        attempt: Option<Attempt>,
+        outcome: Outcome,
+    ) {
         let outcome = match outcome {
             Outcome::Succeeded(success) if self.can_save(key, &success) => {
                 return self.on_first_success(session, key, attempt, success);
@@ -40,7 +55,8 @@ impl Core {
         let is_first = !self.graph.is_saved(task);
         match outcome {
             Outcome::Succeeded(_) if is_first => {
-                self.try_later(task, "its worker miscounted its outputs".into(), Some(session));
+                let why = "it read other bytes than were saved, or its outputs were miscounted";
+                self.try_later(task, why.into(), Some(session));
             }
             Outcome::Succeeded(success) => self.on_rerun(session, key, &success),
             Outcome::Failed { why, stderr } if is_first => {
@@ -76,6 +92,7 @@ impl Core {
             run.purpose == Purpose::First
                 && !matches!(run.state, RunState::Held(_))
                 && success.outputs.len() == self.graph[key.task.stage].plan.outputs as usize
+                && success.unsaved_inputs.iter().all(|input| self.graph.is_committed(input))
         })
     }
 

@@ -33,6 +33,7 @@ pub(super) struct Run {
     pub(super) purpose: Purpose,
     pub(super) urgency: Urgency,
     pub(super) state: RunState,
+    pub(super) since: Moment,
     pub(super) setbacks: Option<Box<Setbacks>>,
 }
 
@@ -102,6 +103,12 @@ pub(super) struct Rank {
     urgency: Urgency,
     depth: u64,
     pub(super) task: TaskId,
+}
+
+impl Rank {
+    pub(super) fn of_first_run(task: TaskId, job: JobId) -> Self {
+        Self { urgency: Urgency { class: Class::First, job }, depth: task.stage.0, task }
+    }
 }
 
 impl Run {
@@ -183,7 +190,8 @@ impl Core {
     }
 
     fn add_run(&mut self, task: TaskId, purpose: Purpose, urgency: Urgency) {
-        let run = Run { purpose, urgency, state: RunState::Pending, setbacks: None };
+        let run =
+            Run { purpose, urgency, state: RunState::Pending, since: self.now, setbacks: None };
         assert!(self.runs.by_task.insert(task, run).is_none(), "task {task} has two runs");
         self.runs.reconsider(task);
     }

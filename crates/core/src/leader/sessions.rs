@@ -82,6 +82,8 @@ pub(super) struct Worker {
     pub(super) cached: Cached,
     /// Its attempts, in the order sent.
     pub(super) attempts: Vec<AttemptId>,
+    /// How many of those have a follower.
+    pub(super) followers: usize,
     /// Its finished tasks that the gate is holding, and the size of their outputs.
     pub(super) held: BTreeSet<TaskId>,
     pub(super) held_bytes: ByteCount,
@@ -188,6 +190,7 @@ impl Worker {
             copy_bytes: ByteCount::ZERO,
             cached: Cached::default(),
             attempts: Vec::new(),
+            followers: 0,
             held: BTreeSet::new(),
             held_bytes: ByteCount::ZERO,
             homed: BTreeSet::new(),

@@ -160,6 +160,36 @@ pub struct TaskSpec {
     pub runtime: Option<ContentHash>,
     /// What it may use.
     pub limits: Limits,
+    /// The attempt that it starts after, if it was sent before its input was written.
+    pub follows: Option<Follows>,
+}
+
+/// Says that one of a task's inputs is the outputs of another attempt on the same worker.
+///
+/// The task starts once that attempt's success has been reported. If there is none, it is aborted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Follows {
+    /// The other attempt.
+    pub attempt: AttemptId,
+    /// Which of [`TaskSpec::inputs`] that is. It is sent empty.
+    pub input: u32,
+}
+
+impl TaskSpec {
+    /// Fills in the outputs of the attempt that it follows.
+    pub fn follow(&mut self, outputs: impl IntoIterator<Item = FileRef>) {
+        let local = |file| Source { file, holders: Vec::new(), checkpoint: None };
+        let files = outputs.into_iter().map(|file| Input { source: local(file), keep: false });
+        if let Some(input) = self.follows.and_then(|it| self.inputs.get_mut(it.input as usize)) {
+            *input = files.collect();
+        }
+    }
+
+    /// What [`Self::follow`] filled in.
+    pub fn unsaved_inputs(&self) -> Vec<FileRef> {
+        let input = self.follows.and_then(|it| self.inputs.get(it.input as usize));
+        input.into_iter().flatten().map(|input| input.source.file).collect()
+    }
 }
 
 /// One input file of a task.
@@ -211,4 +241,6 @@ pub struct Success {
     pub runtime: Option<ContentHash>,
     /// False if the host could not pin the task, so that its outputs must be made durable.
     pub repeatable: bool,
+    /// Its [`TaskSpec::unsaved_inputs`]. It counts only if they have been saved with these bytes.
+    pub unsaved_inputs: Vec<FileRef>,
 }

@@ -12,9 +12,8 @@ use std::{
 };
 
 use regrow_core::{
-    Action, AttemptId, AttemptKey, ByteCount, Command, Content, Fact, FileId, FileRef, JobId, Keep,
-    Purpose, Request, RequestId, RequestToken, Response, Result, Settings, StageId, Success,
-    TaskId, TaskSpec,
+    Action, AttemptId, ByteCount, Command, Fact, FileId, FileRef, JobId, Keep, Purpose, Request,
+    RequestId, RequestToken, Response, Result, Settings, StageId, Success, TaskId, TaskSpec,
 };
 use rustc_hash::FxHashMap;
 
@@ -45,11 +44,15 @@ pub(crate) struct Oracle {
     /// The file that each path was last given to. One that is kept forever is there until removed.
     names: BTreeMap<String, FileId>,
     jobs: FxHashMap<JobId, Vec<(String, StageId)>>,
-    /// The run time and outputs of each first run that has not been saved.
-    results: FxHashMap<AttemptId, (Duration, Vec<Content>)>,
+    /// The inputs and the result of each first run that has not been saved.
+    results: FxHashMap<AttemptId, (Vec<FileRef>, Success)>,
     answers: FxHashMap<RequestToken, Result<Response>>,
     /// The most exposure that a file has been saved with, since this was last taken.
     peak_exposure: Duration,
+}
+
+fn inputs_of(spec: &TaskSpec) -> Vec<FileRef> {
+    spec.inputs.iter().flatten().map(|input| input.source.file).collect()
 }
 
 impl Oracle {
@@ -59,24 +62,27 @@ impl Oracle {
         Self { history, budget, lineage, names, jobs, results, answers, peak_exposure }
     }
 
-    /// A task is given exactly the files that its job says, as they were saved.
+    /// A follower's inputs are checked only if its outputs are saved.
     pub(crate) fn on_run(&self, spec: &TaskSpec) {
-        let task = spec.attempt.task;
-        if !self.lineage.stages.contains_key(&task.stage) {
-            return;
+        if spec.follows.is_none() && self.lineage.stages.contains_key(&spec.attempt.task.stage) {
+            self.check_inputs(spec.attempt.task, &inputs_of(spec));
         }
-        let given = spec.inputs.iter().flatten().map(|input| input.source.file);
-        let given = given.map(|file| (file.id, Some(file.content)));
-        let due = self.lineage.inputs(task).into_iter().map(|id| (id, self.lineage.content(id)));
-        assert!(given.eq(due), "task {task} was given the wrong inputs: {:?}", spec.inputs);
     }
 
-    pub(crate) fn on_success(&mut self, key: AttemptKey, start: Duration, success: &Success) {
+    /// A task is given exactly the files that its job says, as they were saved.
+    fn check_inputs(&self, task: TaskId, inputs: &[FileRef]) {
+        let given = inputs.iter().map(|file| (file.id, Some(file.content)));
+        let due = self.lineage.inputs(task).into_iter().map(|id| (id, self.lineage.content(id)));
+        assert!(given.eq(due), "task {task} was given the wrong inputs: {inputs:?}");
+    }
+
+    pub(crate) fn on_success(&mut self, spec: &TaskSpec, start: Duration, success: &Success) {
+        let key = spec.attempt;
         match (key.purpose, self.lineage.stages.get_mut(&key.task.stage)) {
             (Purpose::Rebuild, _) => self.history.rebuilds.push(key.task),
             (Purpose::First | Purpose::Trial, Some(stage)) => {
                 stage.note_run(start, start + success.run_time);
-                self.results.insert(key.id, (success.run_time, success.outputs.clone()));
+                self.results.insert(key.id, (inputs_of(spec), success.clone()));
             }
             _ => {}
         }
@@ -132,7 +138,9 @@ impl Oracle {
 
     fn on_saved(&mut self, task: TaskId, attempt: AttemptId, durable: &Durable) {
         let result = self.results.remove(&attempt);
-        let (run_time, outputs) = result.expect("what is saved was written by a first run");
+        let (inputs, Success { run_time, outputs, .. }) =
+            result.expect("what is saved was written by a first run");
+        self.check_inputs(task, &inputs);
         let stage = self.lineage.stage_mut(task.stage);
         stage.save(task, run_time, outputs);
         let files: Vec<_> = (0..stage.outputs).map(|output| task.output(output)).collect();

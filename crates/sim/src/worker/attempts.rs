@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use regrow_core::{
-    AttemptId, AttemptResult, ByteCount, FileRef, Input, Outcome, Purpose, Report, Success,
-    TaskSpec,
+    AttemptId, AttemptKey, AttemptResult, ByteCount, FileRef, Input, Outcome, Purpose, Report,
+    Success, TaskSpec,
 };
 
 use super::{Event, Worker, WorkerId, errands, memory::footprint, session::outputs_of};
@@ -20,6 +20,8 @@ pub(super) struct Attempt {
     /// Its inputs, each once.
     files: Vec<FileRef>,
     arrived: Duration,
+    /// When it began to ask for memory.
+    let_in: Duration,
     /// The memory that it has for its outputs.
     reserved: ByteCount,
     next_short: Duration,
@@ -52,6 +54,16 @@ impl Attempt {
 }
 
 impl Worker {
+    fn holds_back(&self, spec: &TaskSpec) -> bool {
+        spec.follows.is_some_and(|it| self.running().any(|other| other.id == it.attempt))
+    }
+
+    /// Its attempts that have not ended.
+    pub(super) fn running(&self) -> impl Iterator<Item = AttemptKey> {
+        let followers = self.followers.iter().map(|(spec, _)| spec);
+        self.attempts.iter().map(|attempt| &attempt.spec).chain(followers).map(|spec| spec.attempt)
+    }
+
     pub(super) fn position(&self, id: AttemptId) -> Option<usize> {
         self.attempts.iter().position(|attempt| attempt.spec.attempt.id == id)
     }
@@ -59,13 +71,38 @@ impl Worker {
 
 impl World {
     pub(super) fn begin_attempt(&mut self, id: WorkerId, spec: Box<TaskSpec>) {
+        let now = self.now;
+        self[id].followers.push((spec, now));
+        self.release_followers(id);
+    }
+
+    /// Lets in the attempts that follow none, or one that has ended.
+    fn release_followers(&mut self, id: WorkerId) {
+        while let Some(at) =
+            self[id].followers.iter().position(|(spec, _)| !self[id].holds_back(spec))
+        {
+            let (mut spec, arrived) = self[id].followers.remove(at);
+            if let Some(follows) = spec.follows {
+                let followed = self[id].finished.get(&follows.attempt);
+                spec.follow(followed.into_iter().flat_map(outputs_of));
+                if spec.unsaved_inputs().is_empty() {
+                    let outcome = Outcome::Aborted { why: "what it follows failed".into() };
+                    self.report_result(id, AttemptResult { attempt: spec.attempt, outcome });
+                    continue;
+                }
+            }
+            self.let_in(id, spec, arrived);
+        }
+    }
+
+    fn let_in(&mut self, id: WorkerId, spec: Box<TaskSpec>, arrived: Duration) {
         self.oracle.on_run(&spec);
         let mut files: Vec<_> = spec.inputs.iter().flatten().map(|i| i.source.file).collect();
         files.sort_unstable();
         files.dedup();
         files.iter().for_each(|&file| self[id].memory.start_using(file));
-        let (arrived, phase, reserved) = (self.now, Phase::AwaitingMemory, ByteCount::ZERO);
-        let attempt = Attempt { spec, phase, files, arrived, reserved, next_short: arrived };
+        let (let_in, phase, reserved) = (self.now, Phase::AwaitingMemory, ByteCount::ZERO);
+        let attempt = Attempt { spec, phase, files, arrived, let_in, reserved, next_short: let_in };
         self[id].attempts.push(attempt);
     }
 
@@ -103,7 +140,7 @@ impl World {
             memory.reserve(estimate);
             attempt.reserved = estimate;
             self.start_fetching(id, at);
-        } else if now > attempt.arrived + ADMISSION_PATIENCE {
+        } else if now > attempt.let_in + ADMISSION_PATIENCE {
             return Some(Outcome::Aborted { why: format!("no room: {lacking} were lacking") });
         } else if is_first_in_line {
             self.wait_for_memory(id, at, lacking);
@@ -128,7 +165,9 @@ impl World {
         let trial = if key.purpose == Purpose::Trial { run_time } else { Duration::ZERO };
         let repeatable = Behaviour::of(&attempt.spec.recipe) != Behaviour::Unpinned;
         let waited = now + trial - attempt.arrived;
-        let success = Success { outputs, waited, run_time, runtime: None, repeatable };
+        let unsaved_inputs = attempt.spec.unsaved_inputs();
+        let success =
+            Success { outputs, waited, run_time, runtime: None, repeatable, unsaved_inputs };
         attempt.phase = Phase::Running(Box::new(success));
         self.later(id, trial + run_time, Event::Ran(key.id));
     }
@@ -177,9 +216,14 @@ impl World {
         let attempt = self.remove_attempt(id, at);
         let result = AttemptResult { attempt: attempt.spec.attempt, outcome };
         if let Outcome::Succeeded(success) = &result.outcome {
-            self.oracle.on_success(result.attempt, attempt.arrived + success.waited, success);
+            self.oracle.on_success(&attempt.spec, attempt.arrived + success.waited, success);
         }
         outputs_of(&result).for_each(|file| _ = self[id].memory.keep(file));
+        self.report_result(id, result);
+        self.release_followers(id);
+    }
+
+    fn report_result(&mut self, id: WorkerId, result: AttemptResult) {
         self[id].finished.insert(result.attempt.id, result.clone());
         self.report(id, Report::Finished(Box::new(result)));
     }
@@ -189,6 +233,8 @@ impl World {
         if let Some(at) = self[id].position(attempt) {
             self.remove_attempt(id, at);
         }
+        self[id].followers.retain(|(spec, _)| spec.attempt.id != attempt);
+        self.release_followers(id);
     }
 
     fn remove_attempt(&mut self, id: WorkerId, at: usize) -> Attempt {

@@ -57,6 +57,8 @@ pub struct Worker {
     pub(crate) memory: Memory,
     /// In the order in which they came.
     attempts: Vec<Attempt>,
+    /// Those that wait for another to end, and when they came.
+    followers: Vec<(Box<regrow_core::TaskSpec>, Duration)>,
     finished: BTreeMap<AttemptId, AttemptResult>,
     is_recheck_due: bool,
     /// Its transfers to and from durable storage.
@@ -106,6 +108,7 @@ impl Worker {
             receiving_until: Duration::ZERO,
             memory: Memory::new(memory),
             attempts: Vec::new(),
+            followers: Vec::new(),
             finished: BTreeMap::new(),
             is_recheck_due: false,
             transfers: BTreeMap::new(),
@@ -123,7 +126,7 @@ impl Worker {
 
     /// What it still has, if anything, when it should have nothing.
     pub(crate) fn leftovers(&self) -> Option<String> {
-        let (taken, attempts) = (self.memory.taken(), self.attempts.len());
+        let (taken, attempts) = (self.memory.taken(), self.running().count());
         let (copies, results) = (self.memory.kept().collect::<Vec<_>>(), &self.finished);
         let is_empty = taken == ByteCount::ZERO && copies.len() + attempts + results.len() == 0;
         (!is_empty).then(|| format!("{taken}, {attempts} attempts, {copies:?}, {results:?}"))

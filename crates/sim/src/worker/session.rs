@@ -101,7 +101,7 @@ impl World {
                 warnings: Vec::new(),
             },
             cluster: worker.has_been_welcomed.then_some(CLUSTER),
-            running: worker.attempts.iter().map(|attempt| attempt.spec.attempt).collect(),
+            running: worker.running().collect(),
             finished: worker.finished.values().cloned().collect(),
         }
     }

@@ -103,7 +103,8 @@ impl Ready {
         }
         let (waited, repeatable) = (self.timings.waiting, self.pins().is_some());
         let runtime = self.keep_runtime(runtime)?;
-        Ok((Success { outputs, waited, run_time, runtime, repeatable }, copies))
+        let unsaved_inputs = self.attempt.spec.unsaved_inputs();
+        Ok((Success { outputs, waited, run_time, runtime, repeatable, unsaved_inputs }, copies))
     }
 
     fn digest(&mut self, outputs: Outputs) -> Result<Vec<Arc<FileCopy>>, Outcome> {

@@ -71,22 +71,28 @@ impl Attempts {
     }
 }
 
-/// Takes an attempt's places in line and holds on to its local inputs before it returns, so that
-/// later commands can neither overtake it nor drop those inputs from under it.
+/// Starts an attempt, or has it start when the one that it follows has succeeded.
 pub(crate) fn start(worker: &Arc<Worker>, spec: TaskSpec) {
     let Some(settled) = worker.holdings.begin(spec.attempt) else { return };
+    let (spec, arrived) = (Arc::new(spec), Instant::now());
+    let mut attempt = Attempt { worker: worker.clone(), spec, settled, arrived };
     let slots = worker.config.slots as usize;
     if slots == 0 || worker.holdings.attempts_running() > slots + WAITING_MAX {
-        let outcome = aborted("the worker has no slot for it");
-        return worker
-            .holdings
-            .finish(AttemptResult { attempt: spec.attempt, outcome }, Vec::new());
+        return attempt.abort("the worker has no slot for it");
     }
-    let needs = Needs::gather(worker, spec.inputs.iter().flatten());
-    let (ticket, turn) = (worker.room.ticket(), worker.attempts.slots.next_turn());
-    let (spec, arrived) = (Arc::new(spec), Instant::now());
-    let attempt = Attempt { worker: worker.clone(), spec, settled, arrived };
-    worker.data.spawn(attempt.run(needs, ticket, turn));
+    let Some(follows) = attempt.spec.follows else {
+        worker.data.spawn(attempt.join_line());
+        return;
+    };
+    let outputs = worker.holdings.await_outputs(follows.attempt);
+    worker.data.spawn(async move {
+        let Some(outputs) = attempt.settled.run_until_cancelled(outputs).await else { return };
+        if outputs.is_empty() {
+            return attempt.abort("the attempt that it follows did not succeed");
+        }
+        Arc::make_mut(&mut attempt.spec).follow(outputs);
+        attempt.join_line().await;
+    });
 }
 
 #[derive(Clone)]
@@ -98,6 +104,18 @@ struct Attempt {
 }
 
 impl Attempt {
+    /// Takes its places in line and holds on to its local inputs before it returns, so that later
+    /// commands can neither overtake it nor drop those inputs from under it.
+    fn join_line(self) -> impl Future<Output = ()> {
+        let needs = Needs::gather(&self.worker, self.spec.inputs.iter().flatten());
+        let (ticket, turn) = (self.worker.room.ticket(), self.worker.attempts.slots.next_turn());
+        self.run(needs, ticket, turn)
+    }
+
+    fn abort(&self, why: &str) {
+        self.finish(aborted(why), Vec::new(), Timings::default());
+    }
+
     async fn run(self, needs: Needs, ticket: Ticket, turn: Turn) {
         match self.settled.run_until_cancelled(self.prepare(needs, ticket)).await {
             Some(Ok(ready)) => self.worker.attempts.slots.submit(ready, turn).await,

@@ -200,6 +200,7 @@ pub(crate) fn shell(script: &str, inputs: &[&Source]) -> TaskSpec {
         seed: Seed(0),
         runtime: None,
         limits: Limits::default(),
+        follows: None,
     }
 }
 

@@ -129,6 +129,7 @@ impl Leader {
             seed: Seed::default(),
             runtime: None,
             limits: Limits::default(),
+            follows: None,
         }
     }
 
