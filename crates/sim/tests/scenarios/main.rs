@@ -8,6 +8,7 @@
 
 mod admission;
 mod gate;
+mod lanes;
 mod leader;
 mod lifetimes;
 mod memory;

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use regrow_core::{
-    BundleFile, ByteCount, Command, ContentHash, FilePath, Input, Outcome, Report, Source, TaskSpec,
+    BundleFile, ByteCount, Command, ContentHash, FilePath, Follows, Input, Outcome, Report, Source,
+    TaskSpec,
 };
 use rustix::process::Signal;
 
@@ -51,6 +52,39 @@ async fn a_faulty_program_fails_saying_why_and_leaves_nothing() {
     assert_eq!(rig.read(&input).await.unwrap(), b"original\n");
     worker.send([Command::Drop(vec![input.file, seen.file])]);
     worker.until_memory_used(|used| used == ByteCount::ZERO).await;
+}
+
+fn following(maker: &TaskSpec, script: &str) -> TaskSpec {
+    let follows = Some(Follows { attempt: maker.attempt.id, input: 0 });
+    TaskSpec { follows, ..shell(script, &[]) }
+}
+
+#[tokio::test]
+async fn a_follower_reads_what_its_maker_wrote_and_says_which_bytes_those_were() {
+    let mut rig = Rig::new().await;
+    let mut worker = rig.worker(64).await;
+    let maker = shell("sleep 0.2; echo a > {out}", &[]);
+    let (early, late) =
+        (following(&maker, "cat {in} {in} > {out}"), following(&maker, ": > {out}"));
+    worker.start(&maker);
+    worker.start(&early);
+    assert_eq!(rig.read(&worker.outputs(&early).await[0]).await.unwrap(), b"a\na\n");
+    let Outcome::Succeeded(success) = worker.run(&late).await else { panic!("it did not succeed") };
+    assert_eq!(success.unsaved_inputs, [worker.outputs(&maker).await[0].file]);
+}
+
+#[tokio::test]
+async fn a_follower_is_aborted_if_its_maker_fails_or_is_settled() {
+    let mut rig = Rig::new().await;
+    let mut worker = rig.worker(64).await;
+    for (script, is_settled) in [("sleep 0.2; exit 1", false), ("sleep 600", true)] {
+        let maker = shell(script, &[]);
+        let follower = following(&maker, ": > {out}");
+        worker.start(&maker);
+        worker.start(&follower);
+        worker.send(is_settled.then(|| Command::Settle(vec![maker.attempt.id])));
+        assert!(matches!(worker.outcome(&follower).await, Outcome::Aborted { .. }));
+    }
 }
 
 #[tokio::test]
