@@ -51,13 +51,6 @@ pub(super) struct Attempt {
     pub(super) follower: Option<Box<Follower>>,
 }
 
-impl Attempt {
-    /// It and its follower.
-    pub(super) fn lane(&self) -> impl Iterator<Item = &Self> {
-        [self].into_iter().chain(self.follower.as_ref().map(|follower| &follower.attempt))
-    }
-}
-
 /// The memory that a run needs.
 pub(super) struct Demand {
     pub(super) inputs: ByteCount,
@@ -78,7 +71,7 @@ impl Demand {
 }
 
 impl Core {
-    fn demand(&self, task: TaskId) -> Demand {
+    pub(super) fn demand(&self, task: TaskId) -> Demand {
         self.demand_with(task, ByteCount::ZERO)
     }
 

@@ -106,8 +106,7 @@ impl Core {
     /// What a worker holds, and what its attempts will add to that.
     fn need(&self, session: SessionId) -> ByteCount {
         let worker = &self.workers[session];
-        let attempts = worker.attempts.iter().flat_map(|id| self.runs.attempts[id].lane());
-        let reserved = attempts.map(|attempt| attempt.new_bytes).sum();
+        let reserved = worker.attempts.iter().map(|id| self.runs.attempts[id].new_bytes).sum();
         worker.copy_bytes + worker.held_bytes + reserved
     }
 
@@ -160,8 +159,7 @@ impl Core {
 
     fn evict_by_cost(&mut self, session: SessionId) {
         let worker = &self.workers[session];
-        let attempts = worker.attempts.iter().flat_map(|id| self.runs.attempts[id].lane());
-        let tasks = attempts.map(|attempt| attempt.task);
+        let tasks = worker.attempts.iter().map(|id| self.runs.attempts[id].task);
         let in_use: FxHashSet<_> =
             tasks.flat_map(|task| self.graph[task.stage].plan.inputs_of(task.index)).collect();
         let (mut candidates, mut leaving) = (Vec::new(), ByteCount::ZERO);

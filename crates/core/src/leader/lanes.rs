@@ -18,7 +18,7 @@ use crate::{AttemptId, Command, Follows, Mapping, Purpose, SessionId, StageId, T
 /// An attempt that has been sent to start when another ends.
 pub(super) struct Follower {
     id: AttemptId,
-    pub(super) attempt: Attempt,
+    attempt: Attempt,
 }
 
 impl Core {
@@ -74,13 +74,18 @@ impl Core {
             .then_some((next, Follows { attempt: id, input }))
     }
 
-    /// Unless the worker is short of memory. The task is then placed as any other, once it is ready.
+    /// If so, the task is placed as any other once it is ready, which may move it.
+    fn would_crowd(&self, follower: &Attempt) -> bool {
+        self.fullness(follower.session, follower.new_bytes) > CROWDED_HOME
+    }
+
+    /// No memory is set aside for it yet: that would keep a whole stage's worth empty.
     fn send_follower(&mut self, task: TaskId, follows: Follows) {
         let Attempt { session, outputs: unsaved, .. } = self.runs.attempts[&follows.attempt];
         let demand = self.demand_with(task, unsaved);
         let outputs = demand.outputs_within(self.workers[session].info.memory);
         let attempt = self.new_attempt(task, session, demand.inputs, outputs);
-        if self.fullness(session, attempt.new_bytes) > CROWDED_HOME {
+        if self.would_crowd(&attempt) {
             return;
         }
         let id = AttemptId { epoch: self.epoch, sequence: self.next_sequence() };
@@ -89,22 +94,21 @@ impl Core {
         followed.follower = Some(Box::new(Follower { id, attempt }));
         self.workers[session].followers += 1;
         self.note_load(session);
-        self.make_room_on(session);
         self.command(session, Command::Run(Box::new(spec)));
     }
 
     /// Deals with the follower of an attempt whose result has just been dealt with.
     pub(super) fn promote_or_settle(&mut self, follower: Follower) {
-        let Follower { id, attempt } = follower;
         // Only saving the outputs that it waited for can have given its task a run.
-        if self.runs.by_task.get(&attempt.task).is_some_and(|run| {
-            run.purpose == Purpose::First && matches!(run.state, RunState::Pending)
-        }) {
-            self.totals.bytes_fetched += attempt.new_bytes.saturating_sub(attempt.outputs);
-            self.track(id, attempt);
-        } else {
-            self.settle_follower(&Follower { id, attempt });
+        let run = self.runs.by_task.get(&follower.attempt.task);
+        let is_ready = run.is_some_and(|run| matches!(run.state, RunState::Pending));
+        if !is_ready || self.would_crowd(&follower.attempt) {
+            return self.settle_follower(&follower);
         }
+        let Follower { id, mut attempt } = follower;
+        attempt.bytes = self.demand(attempt.task).inputs + attempt.outputs;
+        self.totals.bytes_fetched += attempt.new_bytes.saturating_sub(attempt.outputs);
+        self.track(id, attempt);
     }
 
     pub(super) fn settle_follower(&mut self, follower: &Follower) {
