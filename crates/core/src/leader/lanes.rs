@@ -17,8 +17,8 @@ use crate::{AttemptId, Command, Follows, Mapping, Purpose, SessionId, StageId, T
 
 /// An attempt that has been sent to start when another ends.
 pub(super) struct Follower {
-    id: AttemptId,
-    attempt: Attempt,
+    pub(super) id: AttemptId,
+    pub(super) attempt: Attempt,
 }
 
 impl Core {

@@ -6,13 +6,25 @@
 use std::{collections::VecDeque, mem};
 
 use super::Core;
-use crate::{Action, AttemptId, Batch, Command, Report, SessionId};
+use crate::{Action, AttemptId, Batch, Command, Follows, Report, SessionId};
 
 #[derive(Default)]
 pub(super) struct Outgoing {
-    /// Attempts whose workers cannot have heard of them yet, in order, each with its batch's number.
-    unsent: VecDeque<(u64, AttemptId)>,
+    /// Attempts whose workers cannot have heard of them yet, in order.
+    unsent: VecDeque<Unsent>,
     is_awaited: bool,
+}
+
+struct Unsent {
+    batch: u64,
+    id: AttemptId,
+    follows: Option<Follows>,
+}
+
+impl Outgoing {
+    fn is_unsent(&self, id: AttemptId) -> bool {
+        self.unsent.front().is_some_and(|first| id >= first.id)
+    }
 }
 
 impl Core {
@@ -26,7 +38,8 @@ impl Core {
         for action in &batch.actions {
             self.outgoing.is_awaited |= match action {
                 Action::Command(session, Command::Run(spec)) => {
-                    self.outgoing.unsent.push_back((batch.number, spec.attempt.id));
+                    let (id, follows) = (spec.attempt.id, spec.follows);
+                    self.outgoing.unsent.push_back(Unsent { batch: batch.number, id, follows });
                     self.awaits_attempt(*session, 0)
                 }
                 Action::Command(_, Command::Welcome { .. }) | Action::Reply(..) => true,
@@ -43,7 +56,13 @@ impl Core {
     pub(super) fn hasten_for(&mut self, session: SessionId, report: &Report) {
         self.outgoing.is_awaited |= match report {
             Report::Short { .. } => true,
-            Report::Finished(_) => self.awaits_attempt(session, 1),
+            Report::Finished(result) => {
+                let attempt = self.runs.attempts.get(&result.attempt.id);
+                match attempt.and_then(|attempt| attempt.follower.as_ref()) {
+                    Some(follower) => self.outgoing.is_unsent(follower.id),
+                    None => self.awaits_attempt(session, 1),
+                }
+            }
             _ => false,
         };
     }
@@ -52,8 +71,14 @@ impl Core {
     /// against the time in which they certainly ran, and make their stages seem narrow.
     pub(super) fn on_applied(&mut self, batch: u64) {
         self.catalog.applied(batch);
-        while let Some((_, id)) = self.outgoing.unsent.pop_front_if(|(its, _)| *its <= batch) {
-            if let Some(attempt) = self.runs.attempts.get_mut(&id) {
+        while let Some(Unsent { id, follows, .. }) =
+            self.outgoing.unsent.pop_front_if(|it| it.batch <= batch)
+        {
+            let attempt = match follows.and_then(|it| self.runs.attempts.get_mut(&it.attempt)) {
+                Some(followed) => followed.follower.as_mut().map(|it| &mut it.attempt),
+                None => self.runs.attempts.get_mut(&id),
+            };
+            if let Some(attempt) = attempt {
                 attempt.sent = attempt.sent.and(Some(self.now));
             }
         }
@@ -62,8 +87,7 @@ impl Core {
     /// Whether, once `ending` of its attempts have ended, a worker has a slot for an unsent one.
     fn awaits_attempt(&self, session: SessionId, ending: usize) -> bool {
         let Some(worker) = self.workers.get(session) else { return false };
-        let Some((_, first_unsent)) = self.outgoing.unsent.front() else { return false };
         let mut first_in_line = worker.attempts.iter().take(worker.info.slots as usize + ending);
-        first_in_line.next_back().is_some_and(|id| id >= first_unsent)
+        first_in_line.next_back().is_some_and(|&id| self.outgoing.is_unsent(id))
     }
 }
