@@ -120,8 +120,14 @@ fn a_commit_is_awaited_only_once_a_slot_has_nothing_else_to_run() {
     let mut step = |event: Option<Event>, is_committed: bool| {
         let finish = || {
             let (outputs, waited, run_time) = Default::default();
-            let mut success =
-                Success { outputs, waited, run_time, runtime: None, repeatable: true };
+            let mut success = Success {
+                outputs,
+                waited,
+                run_time,
+                runtime: None,
+                repeatable: true,
+                unsaved_inputs: vec![],
+            };
             success.outputs.push(ChunkDigests::of(b"").content());
             let (attempt, outcome) = (sent.pop_front().unwrap(), Outcome::Succeeded(success));
             Event::Report(
