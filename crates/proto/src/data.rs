@@ -4,9 +4,10 @@
 //! [`Greeting`], and then any number of [`DataRequest`]s, one at a time. A wrong greeting is answered
 //! with an error in place of the first reply. Any failure after a reply ends the connection.
 
-use std::{io, ops::Range};
+use std::{io, ops::Range, os::fd::AsFd};
 
 use regrow_core::{Checkpoint, ChunkDigests, Content, FileId, FileRef, ObjectId};
+use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -66,6 +67,17 @@ pub enum DataReply {
     Descriptor,
     /// The upload is durable, and has the content that the caller declared.
     Stored(Content, Checkpoint),
+}
+
+/// Gives a listener's connections another congestion control if the host's is BBR. BBR sets a timer
+/// for each packet, which within a cluster doubles the CPU that a transfer takes
+/// (journal/client-fetch-path.md). Any other choice of the host's stands.
+pub fn avoid_pacing(listener: impl AsFd) {
+    if tcp_congestion(&listener).is_ok_and(|name| name.starts_with("bbr")) {
+        // Without root, only the second may be allowed.
+        let _ = set_tcp_congestion(&listener, "cubic")
+            .or_else(|_| set_tcp_congestion(&listener, "reno"));
+    }
 }
 
 /// Sends one frame.

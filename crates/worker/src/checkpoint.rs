@@ -35,8 +35,9 @@ async fn write(
     compression: Compression,
 ) -> Result<Vec<Checkpoint>, String> {
     let in_memory = |copy: Arc<FileCopy>| {
-        let bytes = copy.bytes().map_err(|error| format!("cannot map a copy: {error}"))?;
-        Ok(MemoryFile { bytes, digests: copy.digests.clone() })
+        // SAFETY: a copy never changes.
+        let map = |file| unsafe { MemoryFile::map(file, copy.digests.clone()) };
+        copy.open().and_then(map).map_err(|error| format!("cannot map a copy: {error}"))
     };
     let files = copies.into_iter().map(in_memory).collect::<Result<_, String>>()?;
     let storage = worker.storage().map_err(|error| error.message)?;

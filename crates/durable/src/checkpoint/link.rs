@@ -16,8 +16,15 @@ use regrow_core::{ByteCount, ByteRate, Error, ErrorKind, Result};
 use regrow_proto::Token;
 use tokio::time::{Instant, sleep};
 
+use super::plain::PlainClient;
 use crate::{Target, service};
 
+pub(super) const CONNECT_MAX: Duration = Duration::from_secs(3);
+pub(super) const KEEPALIVE_AFTER: Duration = Duration::from_secs(5);
+pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// How long unused connections are kept, and how many.
+pub(super) const IDLE_MAX: Duration = Duration::from_secs(15);
+pub(super) const IDLE_CONNECTIONS_MAX: usize = 4;
 const TICK: Duration = Duration::from_secs(1);
 /// After this many ticks without any answer, the service is asked whether it is there.
 const PROBE_AFTER_TICKS: u32 = 2;
@@ -185,31 +192,30 @@ fn open_store(endpoint: &str, target: &Target, token: &Token) -> Result<AmazonS3
 
 /// Not object_store's own client, which tells TCP to drop a connection whose bytes have waited
 /// 30 s. Behind a throttle they may.
-fn http_client(endpoint: &str) -> Result<reqwest::Client, Cause> {
+fn http_client(endpoint: &str) -> Result<HttpClient, Cause> {
+    match reqwest::Url::parse(endpoint)?.scheme() {
+        // It is on the cluster's own network, so not behind the environment's proxy.
+        "http" => return Ok(HttpClient::new(PlainClient::new())),
+        "https" => {}
+        _ => return Err("the endpoint must start with http:// or https://".into()),
+    }
     let client = reqwest::Client::builder()
         .http1_only()
-        .connect_timeout(Duration::from_secs(3))
+        .connect_timeout(CONNECT_MAX)
         .tcp_user_timeout(None)
-        .tcp_keepalive(Duration::from_secs(5))
-        .tcp_keepalive_interval(Duration::from_secs(2))
-        .pool_idle_timeout(Duration::from_secs(15))
-        .pool_max_idle_per_host(4);
-    let client = match reqwest::Url::parse(endpoint)?.scheme() {
-        // Loading the system's certificates is wasted on a worker that speaks no TLS, and a plain
-        // endpoint is on the cluster's own network, not behind the environment's proxy.
-        "http" => client.tls_certs_only([]).no_proxy(),
-        "https" => client,
-        _ => return Err("the endpoint must start with http:// or https://".into()),
-    };
-    Ok(client.build()?)
+        .tcp_keepalive(KEEPALIVE_AFTER)
+        .tcp_keepalive_interval(KEEPALIVE_INTERVAL)
+        .pool_idle_timeout(IDLE_MAX)
+        .pool_max_idle_per_host(IDLE_CONNECTIONS_MAX);
+    Ok(HttpClient::new(client.build()?))
 }
 
 #[derive(Debug)]
-struct Connector(reqwest::Client);
+struct Connector(HttpClient);
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
+        Ok(self.0.clone())
     }
 }
 

@@ -3,9 +3,11 @@
 mod compression;
 mod format;
 mod link;
+mod mapped;
 mod mark;
 mod object;
 mod pack;
+mod plain;
 mod reader;
 mod stream;
 

@@ -1,6 +1,6 @@
 //! Packing files that are in memory into one object.
 
-use std::{collections::VecDeque, mem, sync::Arc};
+use std::{collections::VecDeque, fs::File, io, mem, sync::Arc};
 
 use bytes::Bytes;
 use regrow_core::{CHUNK_SIZE, Checkpoint, ChunkDigests, ObjectId};
@@ -10,6 +10,7 @@ use super::{
     compression::Compressor,
     format::Encoder,
     link::Cause,
+    mapped,
     object::{ObjectWriter, PARTS_MAX, Parts},
 };
 
@@ -21,10 +22,21 @@ const BATCH_LENGTH: usize = 16 << 20;
 /// A file to write. Its bytes are checked against its digests on the way.
 #[derive(Clone, Debug)]
 pub struct MemoryFile {
-    /// The whole file. `Bytes::from_owner` wraps a mapping.
+    /// The whole file.
     pub bytes: Bytes,
     /// The digests that it was committed with.
     pub digests: Arc<ChunkDigests>,
+}
+
+impl MemoryFile {
+    /// A file in a tmpfs. Without TLS, its pages go to the socket without being copied.
+    ///
+    /// # Safety
+    /// Nothing may write or truncate the file while this, or any part of its bytes, lives.
+    pub unsafe fn map(file: File, digests: Arc<ChunkDigests>) -> io::Result<Self> {
+        // SAFETY: the caller's promise.
+        Ok(Self { bytes: unsafe { mapped::bytes_of(file) }?, digests })
+    }
 }
 
 pub(super) async fn write(

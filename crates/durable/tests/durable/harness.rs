@@ -116,7 +116,10 @@ pub(crate) fn text(length: usize) -> Bytes {
 }
 
 pub(crate) fn file(bytes: Bytes) -> MemoryFile {
-    MemoryFile { digests: Arc::new(ChunkDigests::of(&bytes)), bytes }
+    let file = tempfile::tempfile().unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &bytes, 0).unwrap();
+    // SAFETY: nothing else has the file.
+    unsafe { MemoryFile::map(file, Arc::new(ChunkDigests::of(&bytes))) }.unwrap()
 }
 
 pub(crate) async fn read(from: &Checkpoints, at: Checkpoint, file: &MemoryFile) -> Result<Vec<u8>> {

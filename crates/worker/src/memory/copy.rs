@@ -36,10 +36,6 @@ impl FileCopy {
     pub(crate) fn link(&self, path: &Path) -> io::Result<()> {
         fs::hard_link(self.entry.path(), path)
     }
-
-    pub(crate) fn bytes(&self) -> io::Result<Bytes> {
-        whole(&self.open()?)
-    }
 }
 
 /// All of a file that nothing will write or truncate again. Mapping its pages in one go, and not
