@@ -263,7 +263,7 @@ mod tests {
         let (messages, mut sent) = mpsc::channel(UNREAD_MESSAGES_MAX);
         let unsent = vec![Command::Retire { why: "x".repeat(2 << 20) }; 40];
         let _stop_reading = oneshot::channel().0;
-        Session { messages, unsent, is_welcomed: true, _stop_reading }.send().unwrap();
+        Session { messages, unsent, is_welcomed: true, cover: None, _stop_reading }.send().unwrap();
         let sent: Vec<_> = std::iter::from_fn(|| sent.try_recv().ok()?.ok()).collect();
         assert_eq!(sent.iter().map(Vec::len).sum::<usize>(), 40);
         let largest = sent.iter().map(|message| serialized_size(message).unwrap()).max();
