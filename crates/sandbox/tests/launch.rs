@@ -2,8 +2,14 @@
 
 mod support;
 
+use std::{
+    fs::{self, File},
+    os::unix::fs::{FileTypeExt, MetadataExt},
+    time::Duration,
+};
+
 use regrow_sandbox::{Pins, Status};
-use support::{Slot, build, modes};
+use support::{Slot, build, keep_runtime, modes};
 
 fn pins() -> Option<Pins> {
     Some(Pins::new(7))
@@ -134,4 +140,64 @@ fn a_long_environment_hides_nothing_from_pinning() {
         spec.environment.insert(format!("V{count}"), String::new());
         assert_eq!(slot.output(&spec), "0 7e4cd34f87b7cc3d");
     }
+}
+
+#[test]
+fn a_path_is_followed_anew_when_the_task_has_changed_a_link_on_it() {
+    let host = tempfile::tempdir().unwrap();
+    for name in ["old", "new"] {
+        fs::create_dir(host.path().join(name)).unwrap();
+        fs::write(host.path().join(name).join("file"), name).unwrap();
+    }
+    let mut slot = Slot::allowing(vec![host.path().into()]);
+    let script = format!(
+        "for to in old new; do ln -sfn {}/$to /tmp/link; cat /var/tmp/link/file; done",
+        host.path().display()
+    );
+    let mut spec = slot.script(&script, pins());
+    spec.runtime = vec![host.path().into()];
+    let (first, output) = slot.run(&spec);
+    assert_eq!(output, b"oldnew");
+    keep_runtime(&first)(&slot.path("restored"));
+    spec.restored_runtime = Some(slot.path("restored"));
+    assert_eq!(slot.output(&spec), "oldnew");
+}
+
+#[test]
+fn a_runtime_folder_is_kept_however_its_path_is_spelt() {
+    let host = tempfile::tempdir().unwrap();
+    fs::write(host.path().join("file"), "kept").unwrap();
+    let (parent, name) = (host.path().parent().unwrap(), host.path().file_name().unwrap());
+    let (parent, name) = (parent.display(), name.display());
+    for spelt in [format!("{parent}/{name}/"), format!("/{parent}/./{name}")] {
+        let mut slot = Slot::allowing(vec![host.path().into()]);
+        let mut spec = slot.script(&format!("cat {parent}/{name}/file"), pins());
+        spec.runtime = vec![spelt.into()];
+        keep_runtime(&slot.run(&spec).0)(&slot.path("restored"));
+        spec.restored_runtime = Some(slot.path("restored"));
+        assert_eq!(slot.output(&spec), "kept");
+    }
+}
+
+#[test]
+fn a_launcher_leaves_the_users_pipe_allowance_to_tasks() {
+    let mut slot = Slot::new();
+    let started = slot.path("tmp/started");
+    let spec = slot.script("exec 3>/tmp/started; while :; do :; done", pins());
+    let mut running = slot.sandbox.spawn(&spec).unwrap();
+    while !started.exists() {
+        assert!(running.wait_for(Duration::from_millis(5)).unwrap().is_none());
+    }
+    let inode = |path| fs::metadata(path).map(|it| it.ino()).ok();
+    let mut processes = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
+    let task = processes.find(|it| inode(it.join("fd/3")) == inode(started.clone())).unwrap();
+    let status = fs::read_to_string(task.join("status")).unwrap();
+    let launcher = status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap();
+    // Its standard error is ours, and may be a pipe.
+    let own = fs::read_dir(format!("/proc/{launcher}/fd")).unwrap().flatten();
+    let own = own.filter(|entry| entry.file_name() != "2").map(|entry| entry.path());
+    let pipes = own.filter(|path| fs::metadata(path).is_ok_and(|it| it.file_type().is_fifo()));
+    let open = |path| File::options().read(true).write(true).open(path).unwrap();
+    let sizes = pipes.map(|path| rustix::pipe::fcntl_getpipe_size(open(path)).unwrap());
+    assert_eq!(sizes.max(), Some(4096));
 }

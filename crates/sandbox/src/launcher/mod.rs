@@ -101,6 +101,7 @@ fn prepare(socket: &UnixStream, shape: &Shape) -> io::Result<Kept> {
         true => tracer::prepare()?,
         false => Spawner::start(filter::for_an_unpinned_task)?,
     };
+    root::narrow_proc()?;
     Ok(Kept { root, spawner, loaders: Loaders::default() })
 }
 

@@ -5,13 +5,17 @@ use std::{
     io,
     os::{
         fd::{AsRawFd, OwnedFd},
-        unix::fs::{MetadataExt, PermissionsExt, symlink},
+        unix::{
+            ffi::OsStrExt,
+            fs::{MetadataExt, PermissionsExt, symlink},
+        },
     },
     path::{Path, PathBuf},
 };
 
 use rustix::{
-    fs::{CWD, Mode},
+    fs::{AtFlags, CWD, Mode, Stat},
+    io::Errno,
     mount::{
         MountFlags, MountPropagationFlags, MoveMountFlags, OpenTreeFlags, UnmountFlags, mount,
         mount_change, move_mount, open_tree, unmount,
@@ -75,8 +79,15 @@ pub(crate) fn under(base: &Path, path: &Path) -> PathBuf {
     base.join(path.strip_prefix("/").unwrap_or(path))
 }
 
+/// Leaves only processes in the launcher's `/proc`, which makes it quick to list.
+pub(super) fn narrow_proc() -> io::Result<()> {
+    let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
+    mount("proc", "/proc", "proc", flags, c"subset=pid").context("mount /proc")
+}
+
 /// The mounted root.
 pub(crate) struct Root {
+    top: OwnedFd,
     /// Where the runtime comes from: the host's root, or a restored runtime.
     base: PathBuf,
     /// The runtime's folders, files and links, none inside another.
@@ -99,7 +110,9 @@ impl Root {
 
         let base = shape.restored_runtime.clone().unwrap_or_else(|| "/".into());
         let system = system_runtime(&base);
-        let mut runtime = [&system[..], &shape.runtime].concat();
+        // They are compared by their bytes, so `/opt/env/` must become `/opt/env`.
+        let mut runtime: Vec<PathBuf> =
+            system.iter().chain(&shape.runtime).map(|path| path.components().collect()).collect();
         runtime.sort();
         runtime.dedup_by(|inner, outer| inner.starts_with(outer));
         let mut mounted = Vec::new();
@@ -118,7 +131,7 @@ impl Root {
         }
         let top = open_tree(CWD, MOUNT_POINT, OpenTreeFlags::OPEN_TREE_CLOEXEC)?;
         restrict(&top, READ_ONLY, 0).context("make the root read-only")?;
-        Ok(Self { base, runtime, mounted, attached: [None; 4] })
+        Ok(Self { top, base, runtime, mounted, attached: [None; 4] })
     }
 
     pub(crate) fn base(&self) -> &Path {
@@ -127,6 +140,12 @@ impl Root {
 
     pub(crate) fn runtime(&self) -> &[PathBuf] {
         &self.runtime
+    }
+
+    /// What a task has at `path`, which starts with one `/`. A last link is not followed.
+    pub(crate) fn look_at(&self, path: &Path) -> Result<Stat, Errno> {
+        let inner = path.as_os_str().as_bytes().strip_prefix(b"/").ok_or(Errno::NOENT)?;
+        rustix::fs::statat(&self.top, inner, AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH)
     }
 
     /// Mounts a task's folders. Unmounting makes every core take part in a grace period, so a

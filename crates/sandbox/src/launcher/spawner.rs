@@ -9,6 +9,7 @@ use std::{
     ffi::{c_int, c_void},
     fs::File,
     io::{self, PipeReader, PipeWriter, Read, Write},
+    os::unix::fs::FileExt,
     ptr,
     sync::mpsc,
     thread,
@@ -23,6 +24,8 @@ use super::{
 };
 use crate::error::{Context, checked};
 
+/// The highest that every host has, which leaves the low ones to tasks.
+const PINNED_THREAD_ID: u32 = 32_767;
 /// For a child until its `exec`.
 const STACK_BYTES: usize = 256 << 10;
 
@@ -50,20 +53,43 @@ impl Pass {
     }
 }
 
+struct ProcessIds(File);
+
+impl ProcessIds {
+    fn open() -> io::Result<Self> {
+        let file = File::options().write(true).open("/proc/sys/kernel/ns_last_pid");
+        file.map(Self).context("reset process ids")
+    }
+
+    fn set_next(&self, id: u32) -> io::Result<()> {
+        self.0.write_all_at((id - 1).to_string().as_bytes(), 0).context("reset process ids")
+    }
+}
+
 pub(crate) struct Spawner {
     thread: Pid,
     /// Each is the address of a [`Child`].
     orders: PipeWriter,
     /// Each is a process's id, or an error's number negated.
     answers: PipeReader,
+    /// Where the next process's id is chosen, if ids are pinned.
+    ids: Option<ProcessIds>,
     /// The last one ordered, which its process reads until its `exec`.
     child: Option<Box<Child>>,
 }
 
 impl Spawner {
+    /// Starts one that can choose its children's ids.
+    pub(crate) fn start_with_pinned_ids(rules: fn(Filter) -> Vec<sock_filter>) -> io::Result<Self> {
+        let ids = ProcessIds::open()?;
+        ids.set_next(PINNED_THREAD_ID)?;
+        Ok(Self { ids: Some(ids), ..Self::start(rules)? })
+    }
+
     /// `rules` completes the tasks' filter. It must allow `read`, `write` and `exit_group`.
-    pub(crate) fn start(rules: fn(Filter) -> Vec<sock_filter>) -> io::Result<Self> {
-        let ((mut their_orders, orders), (answers, mut their_answers)) = (io::pipe()?, io::pipe()?);
+    pub(super) fn start(rules: fn(Filter) -> Vec<sock_filter>) -> io::Result<Self> {
+        let ((mut their_orders, orders), (answers, mut their_answers)) =
+            (small_pipe()?, small_pipe()?);
         let (pass, (tell_ready, is_ready)) = (Pass::draw()?, mpsc::channel());
         let serve = move || {
             let (thread, mut stack) = (rustix::thread::gettid(), vec![0; STACK_BYTES]);
@@ -82,7 +108,7 @@ impl Spawner {
         };
         thread::Builder::new().spawn(serve).context("start a thread")?;
         let thread = is_ready.recv().map_err(io::Error::other)?;
-        let mut spawner = Self { thread, orders, answers, child: None };
+        let mut spawner = Self { thread, orders, answers, ids: None, child: None };
         spawner.answer().context("install a seccomp filter")?;
         Ok(spawner)
     }
@@ -90,6 +116,10 @@ impl Spawner {
     /// Its children inherit its cores.
     pub(crate) fn thread(&self) -> Pid {
         self.thread
+    }
+
+    pub(crate) fn set_next_id(&self, id: u32) -> io::Result<()> {
+        self.ids.as_ref().ok_or(io::ErrorKind::Unsupported)?.set_next(id)
     }
 
     /// Starts a task's first process, and returns its id. The last task's must be gone.
@@ -114,6 +144,14 @@ impl Spawner {
             process => Ok(process),
         }
     }
+}
+
+/// A user's pipes share one allowance, of about a thousand at the usual size, and a pinned task
+/// whose own pipe comes out smaller has to be ended.
+pub(crate) fn small_pipe() -> io::Result<(PipeReader, PipeWriter)> {
+    let (reader, writer) = io::pipe()?;
+    rustix::pipe::fcntl_setpipe_size(&reader, libc::PIPE_BUF)?;
+    Ok((reader, writer))
 }
 
 fn outcome(result: io::Result<i64>) -> i32 {

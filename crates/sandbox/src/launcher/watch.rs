@@ -2,8 +2,8 @@
 //! tick at which limits are checked.
 
 use std::{
-    fs::{self, File},
-    io,
+    fs::File,
+    io::{self, Read},
     os::{
         fd::AsRawFd,
         unix::{fs::FileExt, net::UnixStream},
@@ -75,15 +75,15 @@ impl<'socket> Watch<'socket> {
         let stderr = File::from(rustix::fs::memfd_create("stderr", MemfdFlags::CLOEXEC)?);
         rustix::fs::fcntl_setfl(&stderr, OFlags::APPEND)?;
         let started = now();
-        let next_tick = started + SHORT_TICK;
-        set_timer(SHORT_TICK);
+        let next_tick = started + TICK;
+        set_timer(TICK);
         Ok(Self {
             socket,
             limits,
             stderr,
             started,
             next_tick,
-            next_check: started,
+            next_check: next_tick,
             next_count: started,
             may_have_request: true,
         })
@@ -118,11 +118,14 @@ impl<'socket> Watch<'socket> {
     pub(crate) fn due(&mut self) -> Result<Option<Event>, Halt> {
         let now = now();
         if now >= self.next_tick {
-            self.next_tick = now + TICK;
-            set_timer(TICK);
-            self.may_have_request = true;
-            if now >= self.next_check {
+            let is_check_due = now >= self.next_check;
+            if is_check_due {
                 self.next_check = now + TICK;
+            }
+            self.next_tick = self.next_check;
+            set_timer(self.next_tick - now);
+            self.may_have_request = true;
+            if is_check_due {
                 self.check_limits()?;
             }
             return Ok(Some(Event::Tick));
@@ -188,7 +191,13 @@ pub(crate) struct ProcessStatus(String);
 impl ProcessStatus {
     /// `None` if it is gone.
     pub(crate) fn read(id: i32) -> Option<Self> {
-        let bytes = fs::read(format!("/proc/{id}/status")).ok()?;
+        // The file claims to be empty, so `fs::read` would take it in eight small pieces.
+        let mut bytes = Vec::with_capacity(4096);
+        File::open(format!("/proc/{id}/status"))
+            .ok()?
+            .take(u64::MAX)
+            .read_to_end(&mut bytes)
+            .ok()?;
         Some(Self(String::from_utf8_lossy(&bytes).into_owned()))
     }
 
@@ -236,7 +245,8 @@ fn wait_for_signal() -> i32 {
 /// One timer for each tick, since a timeout on each wait would reprogram the hardware's each time.
 fn set_timer(delay: Duration) {
     let once = libc::timeval { tv_sec: 0, tv_usec: 0 };
-    let it_value = libc::timeval { tv_sec: 0, tv_usec: delay.subsec_micros().into() };
+    // Rounded up, since it must not ring early, and since 0 would turn it off.
+    let it_value = libc::timeval { tv_sec: 0, tv_usec: i64::from(delay.subsec_micros()) + 1 };
     let timer = libc::itimerval { it_interval: once, it_value };
     // SAFETY: `timer` outlives the call.
     unsafe { libc::syscall(libc::SYS_setitimer, libc::ITIMER_REAL, &raw const timer, 0u64) };

@@ -2,16 +2,19 @@
 //! order of a folder's names.
 
 use std::{
-    collections::HashMap,
     ffi::OsString,
     fs,
-    os::unix::{ffi::OsStrExt, fs::DirEntryExt},
+    os::{
+        fd::OwnedFd,
+        unix::{ffi::OsStrExt, fs::DirEntryExt},
+    },
     path::{Path, PathBuf},
     time::Duration,
 };
 
+use rustc_hash::FxHashMap;
 use rustix::{
-    fs::{FileType, SeekFrom},
+    fs::{FileType, SeekFrom, Stat},
     io::Errno,
 };
 
@@ -35,15 +38,15 @@ const LOCK_RETRY: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub(super) struct Files {
     /// Inodes are numbered in the order in which the task meets them.
-    inodes: HashMap<Identity, u64>,
+    inodes: FxHashMap<Identity, u64>,
     /// Folders as they were when their listing began, since a position in one is an index.
-    listings: HashMap<PathBuf, Vec<Listed>>,
+    listings: FxHashMap<PathBuf, Vec<Listed>>,
 }
 
 #[derive(PartialEq, Eq, Hash)]
 enum Identity {
     /// Of what the task was given, where hard links differ from host to host.
-    Path(PathBuf),
+    Path(OsString),
     /// Of what it made, which it may rename.
     Inode { device: u64, inode: u64 },
 }
@@ -138,7 +141,7 @@ impl Tracer<'_, '_> {
         let folder = self.borrow(descriptor)?;
         let mut position = rustix::fs::tell(&folder)?;
         if position == 0 || !self.files.listings.contains_key(&path) {
-            let listing = self.take_listing(&path, found.stat.st_dev, found.stat.st_ino)?;
+            let listing = self.take_listing(&folder, &path, &found.stat)?;
             if self.files.listings.len() >= LISTINGS_KEPT {
                 self.files.listings.retain(|kept, _| path.starts_with(kept));
             }
@@ -160,7 +163,13 @@ impl Tracer<'_, '_> {
         Ok(Reply::Return(records.len() as i64))
     }
 
-    fn take_listing(&mut self, path: &Path, device: u64, inode: u64) -> Result<Vec<Listed>, Errno> {
+    fn take_listing(
+        &mut self,
+        folder: &OwnedFd,
+        path: &Path,
+        stat: &Stat,
+    ) -> Result<Vec<Listed>, Errno> {
+        let (device, inode) = (stat.st_dev, stat.st_ino);
         let entries = fs::read_dir(outside(path)).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let mut entries =
             entries.map_err(|error| Errno::from_io_error(&error).unwrap_or(Errno::IO))?;
@@ -172,10 +181,12 @@ impl Tracer<'_, '_> {
         let dot = |name: &str| Listed { name: name.into(), inode, kind: libc::DT_DIR };
         let mut listing = vec![dot("."), dot("..")];
         for entry in entries {
-            let path = path.join(entry.file_name());
-            let kind = self.lookup.entry(&path).map_or(0, |found| found.stat.st_mode >> 12) as u8;
+            let name = entry.file_name();
+            let path = path.join(&name);
+            let found = self.lookup.listed(folder, &name, &path);
+            let kind = found.map_or(0, |found| found.stat.st_mode >> 12) as u8;
             let inode = self.inode_number(Some(&path), device, entry.ino());
-            listing.push(Listed { name: entry.file_name(), inode, kind });
+            listing.push(Listed { name, inode, kind });
         }
         Ok(listing)
     }

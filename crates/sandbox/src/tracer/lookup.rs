@@ -1,15 +1,15 @@
 //! Follows a task's paths as the kernel will, and remembers every part of the runtime on the way.
 
 use std::{
-    collections::HashMap,
     ffi::{OsStr, OsString},
     fs, io,
-    os::unix::ffi::OsStrExt,
+    os::{fd::AsFd, unix::ffi::OsStrExt},
     path::{Component, Path, PathBuf},
 };
 
+use rustc_hash::FxHashMap;
 use rustix::{
-    fs::{Access, FileType, Stat},
+    fs::{Access, AtFlags, FileType, Stat},
     io::Errno,
 };
 
@@ -18,13 +18,14 @@ use super::{
     tracee::{Call, Tracee},
 };
 use crate::{
-    RuntimeUse,
+    INPUTS, OUTPUTS, PROGRAM, RuntimeUse, SCRATCH,
     launcher::{MOUNT_POINT, Root, outside},
     runtime::Version,
 };
 
 /// The kernel's own bound.
 const MOST_LINKS: u32 = 40;
+const FOLDERS_KEPT: usize = 4096;
 
 /// How a call names a file.
 #[derive(Clone, Copy)]
@@ -76,7 +77,18 @@ impl Found {
 pub(super) struct Lookup<'root> {
     root: &'root Root,
     /// The runtime as far as the task has seen it, and whether it opened each part.
-    seen: HashMap<PathBuf, (Found, bool)>,
+    seen: FxHashMap<OsString, (Found, bool)>,
+    /// Where folders lead, as the task spelt them, if nothing on the way can change.
+    folders: FxHashMap<Vec<u8>, Position>,
+}
+
+/// How far a walk has come.
+#[derive(Clone)]
+struct Position {
+    at: PathBuf,
+    links: u32,
+    /// Whether the same walk would come here again, whatever the task does.
+    is_fixed: bool,
 }
 
 impl Tracer<'_, '_> {
@@ -96,7 +108,7 @@ impl Tracer<'_, '_> {
 
 impl<'root> Lookup<'root> {
     pub(super) fn new(root: &'root Root) -> Self {
-        let mut lookup = Self { root, seen: HashMap::new() };
+        let mut lookup = Self { root, seen: FxHashMap::default(), folders: FxHashMap::default() };
         // A restored runtime needs all of these, if only to be mounted.
         for path in root.runtime() {
             let _ = lookup.entry(path);
@@ -105,10 +117,7 @@ impl<'root> Lookup<'root> {
     }
 
     pub(super) fn is_runtime(&self, path: &Path) -> bool {
-        let path = path.as_os_str().as_bytes();
-        self.root.runtime().iter().any(|top| {
-            matches!(path.strip_prefix(top.as_os_str().as_bytes()), Some([] | [b'/', ..]))
-        })
+        self.root.runtime().iter().any(|top| matches!(after(top, path), Some([] | [b'/', ..])))
     }
 
     pub(super) fn walk(
@@ -119,32 +128,68 @@ impl<'root> Lookup<'root> {
         path: &Path,
         follow: bool,
     ) -> Result<Found, Errno> {
-        let wants_folder = matches!(path.as_os_str().as_bytes(), [.., b'/'] | [.., b'/', b'.']);
-        let mut at = match path.is_absolute() {
-            true => PathBuf::from("/"),
-            false => descriptor(thread, folder)?.path.ok_or(Errno::NOENT)?,
+        let bytes = path.as_os_str().as_bytes();
+        let wants_folder = matches!(bytes, [.., b'/'] | [.., b'/', b'.']);
+        let (mut position, rest) = match bytes.iter().rposition(|&byte| byte == b'/') {
+            Some(last) if path.is_absolute() && !wants_folder => {
+                let (parent, name) = bytes.split_at(last + 1);
+                (self.enter(process, parent)?, Path::new(OsStr::from_bytes(name)))
+            }
+            _ => {
+                let at = match path.is_absolute() {
+                    true => PathBuf::from("/"),
+                    false => descriptor(thread, folder)?.path.ok_or(Errno::NOENT)?,
+                };
+                (Position { at, links: 0, is_fixed: false }, path)
+            }
         };
-        let (mut left, mut links) = (steps(path), 0);
+        self.advance(process, &mut position, rest, follow || wants_folder, wants_folder)
+    }
+
+    /// Walks to a folder from the root. Most of a program's paths are in a few of them.
+    fn enter(&mut self, process: Tracee, folder: &[u8]) -> Result<Position, Errno> {
+        if let Some(known) = self.folders.get(folder) {
+            return Ok(known.clone());
+        }
+        let mut position = Position { at: "/".into(), links: 0, is_fixed: true };
+        let rest = Path::new(OsStr::from_bytes(&folder[1..]));
+        self.advance(process, &mut position, rest, true, true)?;
+        if position.is_fixed && self.folders.len() < FOLDERS_KEPT {
+            self.folders.insert(folder.into(), position.clone());
+        }
+        Ok(position)
+    }
+
+    fn advance(
+        &mut self,
+        process: Tracee,
+        Position { at, links, is_fixed }: &mut Position,
+        path: &Path,
+        follow: bool,
+        wants_folder: bool,
+    ) -> Result<Found, Errno> {
+        let mut left = steps(path);
         while let Some(name) = left.pop() {
             if name == ".." {
                 at.pop();
                 continue;
             }
             at.push(name);
+            *is_fixed = *is_fixed && (!may_change(at) || self.is_runtime(at));
             let mut found = match at.strip_prefix("/proc") {
                 Ok(inner) => in_proc(process, inner)?,
-                Err(_) => self.entry(&at)?,
+                Err(_) => self.entry(at)?,
             };
-            if found.kind() == FileType::Symlink && (follow || wants_folder || !left.is_empty()) {
-                links += 1;
+            if found.kind() == FileType::Symlink && (follow || !left.is_empty()) {
+                *links += 1;
                 match found.target {
-                    _ if links > MOST_LINKS => return Err(Errno::LOOP),
+                    _ if *links > MOST_LINKS => return Err(Errno::LOOP),
                     Some(target) => {
                         at.pop();
                         left.extend(steps(&target));
                         continue;
                     }
-                    None => found = through(&at)?,
+                    None => found = through(at)?,
                 }
             }
             if found.kind() != FileType::Directory && (wants_folder || !left.is_empty()) {
@@ -154,19 +199,35 @@ impl<'root> Lookup<'root> {
                 return Ok(found);
             }
         }
-        self.entry(&at)
+        self.entry(at)
     }
 
     /// What is at `path`, in which only the last name may be a link.
     pub(super) fn entry(&mut self, path: &Path) -> Result<Found, Errno> {
-        if let Some((found, _)) = self.seen.get(path) {
+        if let Some((found, _)) = self.seen.get(path.as_os_str()) {
             return Ok(found.clone());
         }
-        let ours = outside(path);
-        let mut found =
-            Found { path: Some(path.into()), stat: rustix::fs::lstat(&ours)?, target: None };
+        let stat = self.root.look_at(path)?;
+        self.note(path, stat)
+    }
+
+    /// The same, for a `name` that was listed in `folder`, which is at `path`'s parent.
+    pub(super) fn listed(
+        &mut self,
+        folder: impl AsFd,
+        name: &OsStr,
+        path: &Path,
+    ) -> Result<Found, Errno> {
+        if let Some((found, _)) = self.seen.get(path.as_os_str()) {
+            return Ok(found.clone());
+        }
+        self.note(path, rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW)?)
+    }
+
+    fn note(&mut self, path: &Path, stat: Stat) -> Result<Found, Errno> {
+        let mut found = Found { path: Some(path.into()), stat, target: None };
         if found.kind() == FileType::Symlink {
-            found.target = Some(fs::read_link(&ours).map_err(|_| Errno::NOENT)?);
+            found.target = Some(fs::read_link(outside(path)).map_err(|_| Errno::NOENT)?);
         }
         if self.is_runtime(path) {
             self.seen.insert(path.into(), (found.clone(), false));
@@ -176,7 +237,7 @@ impl<'root> Lookup<'root> {
 
     pub(super) fn note_opened(&mut self, found: &Found) {
         if let Some(path) = &found.path
-            && let Some((_, opened @ false)) = self.seen.get_mut(path)
+            && let Some((_, opened @ false)) = self.seen.get_mut(path.as_os_str())
         {
             *opened = rustix::fs::access(outside(path), Access::READ_OK).is_ok();
         }
@@ -186,7 +247,8 @@ impl<'root> Lookup<'root> {
     pub(super) fn into_runtime_use(self) -> io::Result<RuntimeUse> {
         let mut used = RuntimeUse::new(self.root.base());
         for (path, (found, opened)) in self.seen {
-            let version_now = || rustix::fs::lstat(outside(&path)).map(|stat| Version::of(&stat));
+            let path = PathBuf::from(path);
+            let version_now = || self.root.look_at(&path).map(|stat| Version::of(&stat));
             let is_read = opened && found.kind() == FileType::RegularFile;
             if is_read && version_now() != Ok(Version::of(&found.stat)) {
                 return Err(io::Error::other(format!(
@@ -198,6 +260,17 @@ impl<'root> Lookup<'root> {
         }
         Ok(used)
     }
+}
+
+/// The bytes of `path` after those of `top`. It is several times as quick as comparing names.
+fn after<'path>(top: &Path, path: &'path Path) -> Option<&'path [u8]> {
+    path.as_os_str().as_bytes().strip_prefix(top.as_os_str().as_bytes())
+}
+
+/// All else is read-only, and either the launcher's own or the runtime.
+fn may_change(path: &Path) -> bool {
+    let is_in = |top| matches!(after(Path::new(top), path), Some([b'/', ..]));
+    [INPUTS, OUTPUTS, PROGRAM, SCRATCH, "/proc"].into_iter().any(is_in)
 }
 
 /// The names in `path`, last first. A leading `/` counts as one, and pushing it starts afresh.

@@ -26,7 +26,7 @@ mod spin;
 mod streams;
 mod tracee;
 
-use std::{collections::BTreeSet, convert::Infallible, fs, io, rc::Rc};
+use std::{collections::BTreeSet, convert::Infallible, io, rc::Rc};
 
 use rustix::io::Errno;
 
@@ -48,13 +48,10 @@ use crate::{
     launcher::{
         Root,
         child::{self, Child},
-        spawner::Spawner,
+        spawner::{Spawner, small_pipe},
         watch::{Event, Halt, Watch},
     },
 };
-
-/// The highest that every host has, which leaves the low ones to tasks.
-const SPAWNER_ID: u32 = 32_767;
 
 /// What to do with a trapped call.
 #[derive(Clone, Copy)]
@@ -136,12 +133,7 @@ pub(crate) fn prepare() -> io::Result<Spawner> {
     // that differ in them costs an exit to the hypervisor.
     cpu::trap_time_stamp_counter().context("trap the time stamp counter")?;
     cpu::trap_cpuid().context("trap CPUID")?;
-    set_next_process_id(SPAWNER_ID)?;
-    Spawner::start(allowed::at_start)
-}
-
-fn set_next_process_id(id: u32) -> io::Result<()> {
-    fs::write("/proc/sys/kernel/ns_last_pid", (id - 1).to_string()).context("reset process ids")
+    Spawner::start_with_pinned_ids(allowed::at_start)
 }
 
 /// Runs the task until its first process ends or it is halted. Others may still be alive.
@@ -155,6 +147,7 @@ pub(crate) fn run(
     runtime: &mut RuntimeUse,
 ) -> Result<Infallible, Halt> {
     let core = SharedCore::claim(spawner.thread())?;
+    watch.tick_soon();
     let first = start(spec, pins, spawner, watch)?;
     let mut tracer = Tracer {
         spec,
@@ -180,8 +173,8 @@ pub(crate) fn run(
 
 /// Starts the first process, traced and running towards its `exec`.
 fn start(spec: &Spec, pins: &Pins, spawner: &mut Spawner, watch: &Watch) -> io::Result<Tracee> {
-    set_next_process_id(if pins.changes(Cause::Identity) { 1235 } else { 2 })?;
-    let (is_traced, mut tell_traced) = io::pipe()?;
+    spawner.set_next_id(if pins.changes(Cause::Identity) { 1235 } else { 2 })?;
+    let (is_traced, mut tell_traced) = small_pipe()?;
     let randomize = pins.changes(Cause::Addresses);
     let personality = if randomize { 0 } else { libc::ADDR_NO_RANDOMIZE as u64 };
     let child = Child::new(spec, watch.stderr())?.traced(personality, is_traced);
