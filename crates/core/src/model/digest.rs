@@ -17,6 +17,10 @@ pub struct Digest(pub [u8; 16]);
 impl Digest {
     /// The digest of one chunk.
     pub fn of_chunk(chunk: &[u8]) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(hash) = super::xxh3::if_faster(chunk) {
+            return Self(hash.to_be_bytes());
+        }
         Self(XxHash3_128::oneshot(chunk).to_be_bytes())
     }
 }

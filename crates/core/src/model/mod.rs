@@ -11,6 +11,8 @@ mod path;
 mod recipe;
 mod settings;
 mod units;
+#[cfg(target_arch = "x86_64")]
+mod xxh3;
 
 pub use digest::{CHUNK_SIZE, ChunkDigests, ContentHash, Digest, Digester};
 pub use error::{Error, ErrorKind, Result};
