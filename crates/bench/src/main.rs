@@ -6,6 +6,7 @@
 mod audit;
 mod cluster;
 mod demo;
+mod io;
 mod machine;
 mod marlow;
 mod metadata;
@@ -40,6 +41,8 @@ enum Command {
     Rivals(rivals::Arguments),
     /// The slowest 1% of jobs, as they arrive unevenly and a rack is killed at the peak
     Tail(tail::Arguments),
+    /// Writing and reading large files, against no store and Alluxio, and a file that all read
+    Io(io::Arguments),
     /// What the sandbox costs, against the same programs run natively
     Sandbox(sandbox::Arguments),
     /// Lose racks, and all workers, under the main job's load, and audit the budget and the reruns
@@ -67,6 +70,7 @@ fn main() -> ExitCode {
         Command::Pipelines(arguments) => machine::until_interrupted(pipelines::run(arguments)),
         Command::Rivals(arguments) => machine::until_interrupted(rivals::run(arguments)),
         Command::Tail(arguments) => machine::until_interrupted(tail::run(arguments)),
+        Command::Io(arguments) => io::run(&arguments),
         Command::Sandbox(arguments) => sandbox::run(&arguments),
         Command::Recovery(arguments) => machine::until_interrupted(recovery::run(arguments)),
         Command::Pressure(arguments) => machine::until_interrupted(pressure::run(arguments)),

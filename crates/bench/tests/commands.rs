@@ -94,6 +94,17 @@ fn jobs_that_do_not_fit_in_memory_end_with_the_right_outputs() {
 }
 
 #[test]
+fn io_checks_what_it_writes_and_reads_and_ends_with_a_line_of_json() {
+    let small = "--clients 2 --files 2 --file-size 4MiB --rounds 1 --hot-workers 3";
+    let stdout = stdout_of(&format!("io {small} --no-alluxio")).unwrap();
+    let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    for figure in ["write_share", "local_read_share", "remote_read_share", "hot_fetchers"] {
+        assert!(line[figure].is_f64(), "{stdout}");
+    }
+    assert!(line["write_over_alluxio"].is_null(), "{stdout}");
+}
+
+#[test]
 fn an_interrupted_demo_leaves_nothing_behind() {
     for step in ["1.", "3."] {
         let scratch = tempfile::tempdir().unwrap();

@@ -32,15 +32,7 @@ pub(super) struct Reading {
 
 impl Gauge {
     pub(super) fn start(cluster: &Cluster) -> Result<Self> {
-        let mut mounts = Vec::new();
-        for worker in cluster.role(Role::Worker) {
-            let pid = cluster.pid(&worker).with_context(|| format!("{} is down", worker.name))?;
-            let mount = cluster.data_dir(&worker).canonicalize()?.join("memory");
-            // By path each time, since a descriptor would keep a killed worker's tmpfs alive.
-            let mount = PathBuf::from(format!("/proc/{pid}/root{}", mount.display()));
-            let usage = statvfs(&mount).with_context(|| format!("cannot measure {mount:?}"))?;
-            mounts.push(Mount { path: mount, blocks: usage.f_blocks });
-        }
+        let mounts = Mount::all_of(cluster)?;
         let (stop, stopped) = mpsc::channel();
         let sampler = thread::spawn(move || {
             let mut reading = Reading::default();
@@ -60,14 +52,28 @@ impl Gauge {
     }
 }
 
-struct Mount {
+/// A worker's tmpfs, seen from outside.
+pub(crate) struct Mount {
     path: PathBuf,
     /// Its size. While a killed worker's mounts are torn down, the path leads to the disk below.
     blocks: u64,
 }
 
 impl Mount {
-    fn used(&self) -> Option<ByteCount> {
+    pub(crate) fn all_of(cluster: &Cluster) -> Result<Vec<Self>> {
+        let mut mounts = Vec::new();
+        for worker in cluster.role(Role::Worker) {
+            let pid = cluster.pid(&worker).with_context(|| format!("{} is down", worker.name))?;
+            let mount = cluster.data_dir(&worker).canonicalize()?.join("memory");
+            // By path each time, since a descriptor would keep a killed worker's tmpfs alive.
+            let mount = PathBuf::from(format!("/proc/{pid}/root{}", mount.display()));
+            let usage = statvfs(&mount).with_context(|| format!("cannot measure {mount:?}"))?;
+            mounts.push(Self { path: mount, blocks: usage.f_blocks });
+        }
+        Ok(mounts)
+    }
+
+    pub(crate) fn used(&self) -> Option<ByteCount> {
         let usage = statvfs(&self.path).ok().filter(|usage| usage.f_blocks == self.blocks)?;
         Some(ByteCount((usage.f_blocks - usage.f_bfree) * usage.f_frsize))
     }
