@@ -15,11 +15,10 @@ use regrow_client::data::Read;
 use regrow_core::{ByteCount, CHUNK_SIZE, Checkpoint, ChunkDigests, FileRef, Peer, Source};
 
 use crate::{
-    memory::{Draft, FileCopy, Reservation, footprint},
+    memory::{Draft, FileCopy, HUGE_PAGE_SIZE, Reservation, footprint},
     worker::Worker,
 };
 
-const HUGE_PAGE_SIZE: u64 = 2 << 20;
 /// A holder that took this long to fail was silent, and for a while is tried last.
 const SILENT_AFTER: Duration = Duration::from_millis(1500);
 const SILENT_FOR: Duration = Duration::from_secs(5);

@@ -75,7 +75,7 @@ impl Draft {
 
     /// Digests an adopted file.
     pub(crate) fn digest(&self) -> io::Result<ChunkDigests> {
-        Ok(ChunkDigests::of(&whole(&self.file)?))
+        super::digest::of(&self.file)
     }
 
     /// The caller vouches that the draft's bytes have these digests.

@@ -19,6 +19,7 @@ use tokio::sync::Notify;
 use super::{Mounts, mount::HEADROOM};
 
 const PAGE_SIZE: u64 = 4096;
+pub(crate) const HUGE_PAGE_SIZE: u64 = 2 << 20;
 /// Removing a folder recurses as deep as a task cared to nest it.
 const SWEEPER_STACK_BYTES: usize = 64 << 20;
 
