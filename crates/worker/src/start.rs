@@ -104,6 +104,7 @@ fn data_runtime(slots: u32) -> std::io::Result<Runtime> {
 async fn bind(config: &Config, folder: &File) -> anyhow::Result<(TcpListener, UnixListener, Peer)> {
     let port = TcpListener::bind(config.listen).await;
     let port = port.with_context(|| format!("cannot listen on {}", config.listen))?;
+    regrow_proto::data::avoid_pacing(&port);
     let bound = port.local_addr()?;
     ensure!(
         config.advertise.is_some() || !bound.ip().is_unspecified(),

@@ -51,6 +51,8 @@ fn path_of(memory: &Path, label: u32) -> PathBuf {
 /// A connection to a thread of its own, which sends each file whose label it is sent.
 fn connect(memory: &Path) -> Result<Arc<TcpStream>> {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    // The baseline gets whatever makes a worker's sockets fast.
+    regrow_proto::data::avoid_pacing(&listener);
     let caller = TcpStream::connect(listener.local_addr()?)?;
     let ((mut socket, _), memory) = (listener.accept()?, memory.to_owned());
     [&caller, &socket].into_iter().try_for_each(|end| end.set_nodelay(true))?;
