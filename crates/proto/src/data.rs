@@ -4,9 +4,9 @@
 //! [`Greeting`], and then any number of [`DataRequest`]s, one at a time. A wrong greeting is answered
 //! with an error in place of the first reply. Any failure after a reply ends the connection.
 
-use std::{io, ops::Range, os::fd::AsFd};
+use std::{io, ops::Range, os::fd::AsFd, sync::Arc};
 
-use regrow_core::{Checkpoint, ChunkDigests, Content, FileId, FileRef, ObjectId};
+use regrow_core::{Checkpoint, ChunkDigests, Content, FileId, FileRef, ObjectId, Peer};
 use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -56,6 +56,14 @@ pub enum DataRequest {
         /// Whether the worker should keep a copy in memory, if it has room.
         keep: bool,
     },
+    /// As a [`Self::Read`] of a whole file and its digests, but the caller is a worker that will
+    /// forward the file to others who ask in this way. May give [`DataReply::Referral`] instead.
+    ReadToForward {
+        /// The file. The worker that is asked may itself still be fetching it.
+        file: FileRef,
+        /// The caller.
+        fetcher: Arc<Peer>,
+    },
 }
 
 /// A worker's reply, sent as a `regrow_core::Result<DataReply>`.
@@ -67,6 +75,8 @@ pub enum DataReply {
     Descriptor,
     /// The upload is durable, and has the content that the caller declared.
     Stored(Content, Checkpoint),
+    /// The worker is busy sending the file to this one, which should be asked instead.
+    Referral(Arc<Peer>),
 }
 
 /// Gives a listener's connections another congestion control if the host's is BBR. BBR sets a timer

@@ -55,7 +55,8 @@ async fn data_request(random: &mut SmallRng, token: &Token, known: &Source) -> V
         }
         // No leader has this epoch, so no real object is written over.
         DataRequest::Put { object, .. } => object.epoch = Epoch(0),
-        DataRequest::Map(_) => {}
+        DataRequest::ReadToForward { file, .. } if random.random() => *file = known.file,
+        DataRequest::ReadToForward { .. } | DataRequest::Map(_) => {}
     }
     let mut bytes = Vec::new();
     let _ =

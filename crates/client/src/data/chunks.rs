@@ -26,6 +26,19 @@ impl Read {
     pub fn whole(file: FileRef) -> Self {
         Self { file, chunks: 0..u64::MAX, digests: None, checkpoint: None }
     }
+
+    fn chunk_count(&self) -> u64 {
+        self.file.content.size.0.div_ceil(CHUNK_SIZE as u64)
+    }
+
+    fn existing_chunks(&self) -> Range<u64> {
+        let end = self.chunks.end.min(self.chunk_count());
+        self.chunks.start.min(end)..end
+    }
+
+    fn pace(&self) -> Pace {
+        if self.checkpoint.is_some() { Pace::DurableStorage } else { Pace::Memory }
+    }
 }
 
 /// One verified chunk.
@@ -35,6 +48,14 @@ pub struct Chunk<'a> {
     pub offset: u64,
     /// Its bytes.
     pub bytes: &'a [u8],
+}
+
+/// What a worker gets when it asks for a file that it will forward.
+pub enum Offer {
+    /// All of the file.
+    Chunks(Chunks),
+    /// Another worker to ask.
+    Referral(Arc<Peer>),
 }
 
 /// A read in progress. Its connection goes back to the pool with the last chunk. After an error, or
@@ -72,15 +93,34 @@ impl Connections {
         self.read_at(peer, Port::Tcp, read).await
     }
 
+    /// Starts a read of all of `file` for the worker `fetcher`, which must be ready to forward it.
+    pub async fn read_to_forward(
+        &self,
+        peer: &Arc<Peer>,
+        file: FileRef,
+        fetcher: Arc<Peer>,
+    ) -> Result<Offer> {
+        let request = DataRequest::ReadToForward { file, fetcher };
+        match self.exchange(peer, Port::Tcp, Pace::Memory, &request).await? {
+            (socket, DataReply::Referral(other)) => {
+                self.give_back(peer, socket);
+                Ok(Offer::Referral(other))
+            }
+            answer => self.start(peer, Read::whole(file), answer).map(Offer::Chunks),
+        }
+    }
+
     pub(super) async fn read_at(&self, peer: &Arc<Peer>, port: Port, read: Read) -> Result<Chunks> {
-        let Read { file, chunks, digests, checkpoint } = read;
-        let count = file.content.size.0.div_ceil(CHUNK_SIZE as u64);
-        let end = chunks.end.min(count);
-        let chunks = chunks.start.min(end)..end;
-        let pace = if checkpoint.is_some() { Pace::DurableStorage } else { Pace::Memory };
-        let with_digests = digests.is_none();
-        let request = DataRequest::Read { file, chunks: chunks.clone(), with_digests, checkpoint };
-        let (socket, reply) = self.exchange(peer, port, pace, &request).await?;
+        let Read { file, checkpoint, .. } = read;
+        let (chunks, with_digests) = (read.existing_chunks(), read.digests.is_none());
+        let request = DataRequest::Read { file, chunks, with_digests, checkpoint };
+        let answer = self.exchange(peer, port, read.pace(), &request).await?;
+        self.start(peer, read, answer)
+    }
+
+    fn start(&self, peer: &Arc<Peer>, read: Read, answer: (Socket, DataReply)) -> Result<Chunks> {
+        let (chunks, count, pace) = (read.existing_chunks(), read.chunk_count(), read.pace());
+        let (Read { file, digests, .. }, (socket, reply)) = (read, answer);
         let digests = match (digests, reply) {
             (Some(known), DataReply::Chunks(_)) => known,
             (None, DataReply::Chunks(Some(sent)))

@@ -8,6 +8,6 @@ mod connection;
 mod mapping;
 mod upload;
 
-pub use chunks::{Chunk, Chunks, Read};
+pub use chunks::{Chunk, Chunks, Offer, Read};
 pub use connection::Connections;
 pub use upload::Upload;

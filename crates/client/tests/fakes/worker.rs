@@ -117,6 +117,7 @@ impl FakeWorker {
                         self.send_chunk(&mut socket, index).await?;
                     }
                 }
+                DataRequest::ReadToForward { .. } => unreachable!("only workers forward"),
                 DataRequest::Map(_) => self.send_descriptor(&mut socket).await?,
                 DataRequest::Put { .. } => self.take_upload(&mut socket).await?,
             }

@@ -1,5 +1,6 @@
 //! Gets the files that attempts need and the leader asks for, each once however many want it.
 
+mod landings;
 mod transfer;
 
 use std::{
@@ -16,7 +17,11 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use self::transfer::{Failure, SilentHolders, transfer};
+pub(crate) use self::landings::Progress;
+use self::{
+    landings::Landings,
+    transfer::{Failure, SilentHolders, transfer},
+};
 use crate::{
     memory::{FileCopy, Reservation, footprint},
     outbox::SessionOutbox,
@@ -30,6 +35,9 @@ const STRAGGLER_PATIENCE: Duration = Duration::from_millis(250);
 /// A copy that the leader asks for stands in line with attempts, so it must not stand there long.
 const ROOM_PATIENCE: Duration = Duration::from_secs(2);
 
+/// A smaller file is sent in about the time that it takes to be referred to another worker.
+const FORWARDED_SIZE_MIN: ByteCount = ByteCount::mib(1);
+
 /// Where a file's copy will be once anyone who wants it has fetched it.
 type Arrival = OnceCell<Arc<FileCopy>>;
 
@@ -37,6 +45,7 @@ type Arrival = OnceCell<Arc<FileCopy>>;
 pub(crate) struct Fetches {
     /// Files that are wanted and were not kept when they were asked for. Only attempts see these.
     arrivals: Mutex<HashMap<FileRef, Weak<Arrival>>>,
+    pub(crate) landings: Landings,
     silent_holders: SilentHolders,
     orders: Semaphore,
 }
@@ -45,6 +54,7 @@ impl Fetches {
     pub(crate) fn new() -> Self {
         Self {
             arrivals: Mutex::default(),
+            landings: Landings::default(),
             silent_holders: SilentHolders::default(),
             orders: Semaphore::new(ORDERS_AT_ONCE_MAX),
         }
@@ -146,9 +156,16 @@ impl Need {
 
     async fn satisfy(&self, worker: &Worker, reservation: Reservation) -> Result<(), Failure> {
         let file = self.source.file;
+        // The leader has a copy kept if others want the file too.
+        let is_hot = self.keep_for.is_some() && file.content.size >= FORWARDED_SIZE_MIN;
+        let mut notice = None;
         let get = async || match worker.holdings.copy(&file) {
             Some(made_meanwhile) => Ok(made_meanwhile),
-            None => Box::pin(transfer(worker, &self.source, reservation)).await,
+            None => {
+                notice = is_hot.then(|| worker.fetches.landings.announce(file));
+                let followers = notice.as_ref().map(|notice| &notice.progress);
+                Box::pin(transfer(worker, &self.source, reservation, followers)).await
+            }
         };
         let copy = self.arrival.get_or_try_init(get).await?;
         if let Some(cluster) = self.keep_for {

@@ -1,5 +1,6 @@
 //! The worker's side of the data protocol: accepting connections and reading their requests.
 
+mod forward;
 mod put;
 mod read;
 mod socket;
@@ -17,7 +18,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::socket::{Listener, Socket};
+use self::{
+    forward::Recipients,
+    socket::{Listener, Socket},
+};
 use crate::worker::Worker;
 
 /// For each listener. More callers wait in the kernel's queue.
@@ -39,6 +43,7 @@ const REQUEST_BUFFER_BYTES: usize = 256;
 pub(crate) struct Server {
     worker: Arc<Worker>,
     streams: Semaphore,
+    recipients: Recipients,
 }
 
 /// One caller.
@@ -46,7 +51,11 @@ struct Connection<S>(BufReader<S>);
 
 impl Server {
     pub(crate) fn new(worker: Arc<Worker>) -> Arc<Self> {
-        Arc::new(Self { worker, streams: Semaphore::new(STREAMS_MAX) })
+        Arc::new(Self {
+            worker,
+            streams: Semaphore::new(STREAMS_MAX),
+            recipients: Recipients::default(),
+        })
     }
 
     /// Serves each connection to `listener`, for ever.
@@ -81,6 +90,9 @@ impl Server {
             match timeout(IDLE_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX)).await?? {
                 DataRequest::Read { file, chunks, with_digests, checkpoint } => {
                     self.read(caller, file, chunks, with_digests, checkpoint).await?;
+                }
+                DataRequest::ReadToForward { file, fetcher } => {
+                    self.forward(caller, file, fetcher).await?;
                 }
                 DataRequest::Map(file) => self.map(caller, file).await?,
                 DataRequest::Put { file, object, keep } => {

@@ -55,7 +55,7 @@ impl Server {
         }
     }
 
-    fn open(&self, file: FileRef) -> Result<(File, Arc<ChunkDigests>)> {
+    pub(super) fn open(&self, file: FileRef) -> Result<(File, Arc<ChunkDigests>)> {
         let (name, id) = (&self.worker.config.name, file.id);
         let copy = self.worker.holdings.copy(&file).ok_or_else(|| {
             ErrorKind::TryAgain.because(format!("worker {name} has no copy of file {id}"))

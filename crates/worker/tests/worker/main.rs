@@ -2,6 +2,7 @@
 #![expect(clippy::unwrap_used, reason = "the rig is test code too")]
 
 mod data;
+mod forwarding;
 mod leader;
 mod memory;
 mod rig;
