@@ -18,7 +18,7 @@ use regrow_core::{
 use crate::{
     Client,
     client::{LONG_POLL, Retry, unexpected},
-    data::{Chunks, Read},
+    data::{Chunks, Read, Verifier},
 };
 
 /// How long the leader is asked to look for another copy before those that failed get another try.
@@ -126,7 +126,8 @@ impl File {
         let mut mapping: Option<Bytes> = None;
         let mut copy = Vec::new();
         while let Some(within) = reader.advance().await? {
-            if let Feed::Mapping(bytes, _) = &reader.feed
+            if let Feed::Mapping(verifier) = &reader.feed
+                && let bytes = verifier.bytes()
                 && copy.is_empty()
                 && mapping.get_or_insert_with(|| bytes.clone()).as_ptr() == bytes.as_ptr()
             {
@@ -176,7 +177,7 @@ pub struct Reader {
 /// Where a reader's next chunk comes from.
 enum Feed {
     None,
-    Mapping(Bytes, Arc<ChunkDigests>),
+    Mapping(Verifier),
     Peer(Chunks, Route),
 }
 
@@ -193,7 +194,7 @@ impl Feed {
     fn bytes(&self) -> &[u8] {
         match self {
             Self::None => &[],
-            Self::Mapping(bytes, _) => bytes,
+            Self::Mapping(verifier) => verifier.bytes(),
             Self::Peer(chunks, _) => chunks.buffer(),
         }
     }
@@ -214,7 +215,7 @@ impl Reader {
     pub fn into_stream(self) -> BoxStream<'static, Result<Bytes>> {
         let step = |mut reader: Self| async move {
             let piece = reader.advance().await?.map(|within| match &reader.feed {
-                Feed::Mapping(bytes, _) => bytes.slice(within),
+                Feed::Mapping(verifier) => verifier.bytes().slice(within),
                 feed => Bytes::copy_from_slice(&feed.bytes()[within]),
             });
             Ok(piece.map(|piece| (piece, reader)))
@@ -233,10 +234,10 @@ impl Reader {
         let feed_offset = loop {
             match &mut self.feed {
                 Feed::None => self.feed = self.find_feed().await?,
-                Feed::Mapping(bytes, digests) => {
+                Feed::Mapping(verifier) => {
                     // Hashing a large mapping never waits, so it would starve other tasks.
                     tokio::task::coop::consume_budget().await;
-                    if digests.verifies(index, &bytes[start as usize..end as usize]) {
+                    if verifier.verifies(index) {
                         break 0;
                     }
                     // The holder is asked over TCP next, and is blamed if that is wrong too.
@@ -266,7 +267,7 @@ impl Reader {
             let (route, digests) = {
                 let known = self.file.0.known.lock();
                 if let (Some(mapping), Some(digests)) = (&known.mapping, &known.digests) {
-                    return Ok(Feed::Mapping(mapping.clone(), digests.clone()));
+                    return Ok(self.feed_from(mapping.clone(), digests.clone()));
                 }
                 (known.routes.front().cloned(), known.digests.clone())
             };
@@ -280,16 +281,19 @@ impl Reader {
         }
     }
 
+    fn feed_from(&self, mapping: Bytes, digests: Arc<ChunkDigests>) -> Feed {
+        Feed::Mapping(Verifier::new(mapping, digests, ChunkDigests::covering(&self.wanted)))
+    }
+
     async fn start(&self, route: &Route, digests: Option<Arc<ChunkDigests>>) -> Result<Feed> {
         let Shared { client, file, known, .. } = &*self.file.0;
         let checkpoint = match route.way {
             Way::Map => {
-                let (mapping, digests) =
-                    client.connections().map(&route.peer, *file, digests).await?;
+                let (mapping, digests) = client.connections().map(&route.peer, *file).await?;
                 let mut known = known.lock();
                 known.routes.retain(|other| other != route);
                 (known.mapping, known.digests) = (Some(mapping.clone()), Some(digests.clone()));
-                return Ok(Feed::Mapping(mapping, digests));
+                return Ok(self.feed_from(mapping, digests));
             }
             Way::Holder => None,
             Way::Relay(checkpoint) => Some(checkpoint),

@@ -71,8 +71,8 @@ pub enum DataRequest {
 pub enum DataReply {
     /// The chunks follow. These are the file's digests, if they were asked for.
     Chunks(Option<ChunkDigests>),
-    /// The descriptor follows.
-    Descriptor,
+    /// The descriptor follows. These are the file's digests.
+    Descriptor(ChunkDigests),
     /// The upload is durable, and has the content that the caller declared.
     Stored(Content, Checkpoint),
     /// The worker is busy sending the file to this one, which should be asked instead.

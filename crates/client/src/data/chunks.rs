@@ -27,12 +27,8 @@ impl Read {
         Self { file, chunks: 0..u64::MAX, digests: None, checkpoint: None }
     }
 
-    fn chunk_count(&self) -> u64 {
-        self.file.content.size.0.div_ceil(CHUNK_SIZE as u64)
-    }
-
     fn existing_chunks(&self) -> Range<u64> {
-        let end = self.chunks.end.min(self.chunk_count());
+        let end = self.chunks.end.min(chunk_count(self.file));
         self.chunks.start.min(end)..end
     }
 
@@ -90,7 +86,11 @@ impl Connections {
 
     /// Starts a read from one peer.
     pub async fn read(&self, peer: &Arc<Peer>, read: Read) -> Result<Chunks> {
-        self.read_at(peer, Port::Tcp, read).await
+        let Read { file, checkpoint, .. } = read;
+        let (chunks, with_digests) = (read.existing_chunks(), read.digests.is_none());
+        let request = DataRequest::Read { file, chunks, with_digests, checkpoint };
+        let answer = self.exchange(peer, Port::Tcp, read.pace(), &request).await?;
+        self.start(peer, read, answer)
     }
 
     /// Starts a read of all of `file` for the worker `fetcher`, which must be ready to forward it.
@@ -110,25 +110,12 @@ impl Connections {
         }
     }
 
-    pub(super) async fn read_at(&self, peer: &Arc<Peer>, port: Port, read: Read) -> Result<Chunks> {
-        let Read { file, checkpoint, .. } = read;
-        let (chunks, with_digests) = (read.existing_chunks(), read.digests.is_none());
-        let request = DataRequest::Read { file, chunks, with_digests, checkpoint };
-        let answer = self.exchange(peer, port, read.pace(), &request).await?;
-        self.start(peer, read, answer)
-    }
-
     fn start(&self, peer: &Arc<Peer>, read: Read, answer: (Socket, DataReply)) -> Result<Chunks> {
-        let (chunks, count, pace) = (read.existing_chunks(), read.chunk_count(), read.pace());
-        let (Read { file, digests, .. }, (socket, reply)) = (read, answer);
-        let digests = match (digests, reply) {
+        let (chunks, pace, (socket, reply)) = (read.existing_chunks(), read.pace(), answer);
+        let digests = match (read.digests, reply) {
             (Some(known), DataReply::Chunks(_)) => known,
-            (None, DataReply::Chunks(Some(sent)))
-                if sent.chunks.len() as u64 == count && sent.content() == file.content =>
-            {
-                Arc::new(sent)
-            }
-            _ => return Err(fault(peer, format!("it sent wrong digests for file {}", file.id))),
+            (None, DataReply::Chunks(sent)) => committed(peer, read.file, sent)?,
+            _ => return Err(fault(peer, format!("it did not offer file {}", read.file.id))),
         };
         let mut started = Chunks {
             connections: self.clone(),
@@ -142,6 +129,23 @@ impl Connections {
         started.keep_or_give_back(socket);
         Ok(started)
     }
+}
+
+fn chunk_count(file: FileRef) -> u64 {
+    file.content.size.0.div_ceil(CHUNK_SIZE as u64)
+}
+
+/// The digests that `peer` sent, if they are those of the committed file.
+pub(super) fn committed(
+    peer: &Peer,
+    file: FileRef,
+    sent: Option<ChunkDigests>,
+) -> Result<Arc<ChunkDigests>> {
+    sent.filter(|sent| {
+        sent.chunks.len() as u64 == chunk_count(file) && sent.content() == file.content
+    })
+    .map(Arc::new)
+    .ok_or_else(|| fault(peer, format!("it sent wrong digests for file {}", file.id)))
 }
 
 impl Chunks {

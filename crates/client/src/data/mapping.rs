@@ -17,7 +17,7 @@ use tokio::{io::Interest, net::UnixStream};
 use tokio_util::either::Either;
 
 use super::{
-    Read,
+    chunks::committed,
     connection::{Connections, Pace, Port, fault},
 };
 
@@ -29,20 +29,13 @@ impl Connections {
         &self,
         peer: &Arc<Peer>,
         file: FileRef,
-        digests: Option<Arc<ChunkDigests>>,
     ) -> Result<(Bytes, Arc<ChunkDigests>)> {
-        let digests = match digests {
-            Some(known) => known,
-            None => {
-                let only_digests = Read { chunks: 0..0, ..Read::whole(file) };
-                self.read_at(peer, Port::Unix, only_digests).await?.digests().clone()
-            }
-        };
         let request = DataRequest::Map(file);
         let (socket, reply) = self.exchange(peer, Port::Unix, Pace::Memory, &request).await?;
-        let (Either::Right(stream), DataReply::Descriptor) = (&socket, reply) else {
+        let (Either::Right(stream), DataReply::Descriptor(digests)) = (&socket, reply) else {
             return Err(fault(peer, "it did not offer a descriptor"));
         };
+        let digests = committed(peer, file, Some(digests))?;
         let receive = stream.async_io(Interest::READABLE, || receive_descriptor(stream));
         let descriptor = self.watch(peer, Pace::Memory, receive).await;
         let copy = fs::File::from(descriptor.map_err(|error| unusable(peer, error))?);

@@ -140,7 +140,7 @@ impl FakeWorker {
     }
 
     async fn send_descriptor(&self, socket: &mut Socket) -> io::Result<()> {
-        reply(socket, Ok(DataReply::Descriptor)).await?;
+        reply(socket, Ok(DataReply::Descriptor(self.digests.clone()))).await?;
         let Either::Right(stream) = socket else { panic!("a map was asked for over TCP") };
         let copy = fs::File::open(self.folder.path().join("copy"))?;
         let descriptors = [copy.as_fd()];

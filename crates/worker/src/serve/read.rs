@@ -47,8 +47,8 @@ impl Server {
             return caller.reply(Err(ErrorKind::Invalid.because(why))).await;
         }
         match self.open(file) {
-            Ok((opened, _)) => {
-                caller.reply(Ok(DataReply::Descriptor)).await?;
+            Ok((opened, digests)) => {
+                caller.reply(Ok(DataReply::Descriptor((*digests).clone()))).await?;
                 caller.send_descriptor(&opened).await
             }
             Err(error) => caller.reply(Err(error)).await,

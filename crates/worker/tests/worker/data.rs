@@ -40,7 +40,7 @@ async fn reply(stream: &mut UnixStream) -> Result<DataReply> {
 
 pub(crate) async fn descriptor(rig: &Rig, source: &Source) -> File {
     let mut stream = ask(rig, &source.holders[0].socket, DataRequest::Map(source.file)).await;
-    assert_eq!(reply(&mut stream).await, Ok(DataReply::Descriptor));
+    assert!(matches!(reply(&mut stream).await, Ok(DataReply::Descriptor(_))));
     let receive = || {
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
