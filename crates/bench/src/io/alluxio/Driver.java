@@ -73,8 +73,12 @@ public class Driver {
     }
     settings.forEach(System::setProperty);
     if (start("alluxio.cli.Format", "master").waitFor() != 0) throw new Exception("cannot format the journal");
-    start("alluxio.master.AlluxioMaster");
-    start("alluxio.worker.AlluxioWorker");
+    for (String server : List.of("alluxio.master.AlluxioMaster", "alluxio.worker.AlluxioWorker")) {
+      start(server).onExit().thenRun(() -> {
+        System.err.println(server + " has ended");
+        Runtime.getRuntime().halt(1);
+      });
+    }
     FileSystemContext context = FileSystemContext.create(Configuration.global());
     for (int tries = 0; !hasWorker(context); tries++) {
       if (tries == 240) throw new Exception("no worker has joined");

@@ -16,8 +16,9 @@ const DRIVER: &str = include_str!("Driver.java");
 const PATIENCE: Duration = Duration::from_secs(900);
 /// Java's first rounds are at half speed.
 const WARM_UP_ROUNDS: u32 = 3;
-/// Brings up loopback, and then runs its arguments.
-const WITH_LOOPBACK: &str = "PATH=$PATH:/usr/sbin:/sbin ip link set lo up && exec \"$@\"";
+/// Brings up loopback, names the host after it, and then runs its arguments.
+const WITH_LOOPBACK: &str =
+    "PATH=$PATH:/usr/sbin:/sbin ip link set lo up && hostname localhost && exec \"$@\"";
 
 /// Its memory is first a tmpfs with huge pages, as regrow's is, and then the system's.
 pub(super) async fn at_its_best(
@@ -52,7 +53,7 @@ async fn run(
     fs::write(&source, DRIVER)?;
     let numbers = [round.clients, round.files, round.file_size as u32, WARM_UP_ROUNDS + rounds];
     let driver = Command::new("unshare")
-        .args(["--map-root-user", "--net", "--pid", "--mount-proc", "--kill-child"])
+        .args(["--map-root-user", "--net", "--uts", "--pid", "--mount-proc", "--kill-child"])
         .args(["sh", "-c", WITH_LOOPBACK, "sh", "java", "-Xms4g", "-Xmx4g", "-XX:+UseParallelGC"])
         .args(["-XX:+UseTransparentHugePages", "-XX:MaxDirectMemorySize=8g"])
         .args([
@@ -67,10 +68,9 @@ async fn run(
         .output();
     let output = timeout(PATIENCE, driver).await.context("Alluxio's driver hangs")?;
     let output = output.context("cannot run `unshare`: install util-linux")?;
-    let errors = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "Alluxio's driver failed:\n{errors}");
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    ensure!(output.status.success(), "Alluxio's driver failed:\n{stdout}{stderr}");
 
-    let stdout = String::from_utf8_lossy(&output.stdout);
     let parse = |line| {
         let (client, timed): (String, Vec<BTreeMap<Step, f64>>) = serde_json::from_str(line)?;
         let rate =
