@@ -49,8 +49,9 @@ async fn any_range_is_right_both_mapped_and_remote() {
         assert_eq!((file.is_mapped(), first.as_ptr() == second.as_ptr()), (is_local, is_local));
     }
     let log = holder.log.lock();
-    let with_digests =
-        |request: &&_| matches!(request, DataRequest::Read { with_digests: true, .. });
+    let with_digests = |request: &&_| {
+        matches!(request, DataRequest::Read { with_digests: true, .. } | DataRequest::Map(_))
+    };
     assert_eq!(log.requests.iter().filter(with_digests).count(), 2, "once for each handle");
 }
 
