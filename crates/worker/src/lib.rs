@@ -13,6 +13,7 @@ mod checkpoint;
 mod config;
 mod copy_trace;
 mod fetch;
+mod heartbeats;
 mod holdings;
 mod memory;
 mod outbox;

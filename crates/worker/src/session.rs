@@ -11,11 +11,14 @@ use regrow_proto::control::{Commands, Reports};
 use tokio::{
     sync::{mpsc, oneshot},
     task::JoinSet,
-    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tonic::{Status, Streaming};
 
-use crate::{attempt, checkpoint, fetch, outbox::SessionOutbox, storage, worker::Worker};
+use crate::{
+    attempt, checkpoint, fetch, heartbeats::Heartbeats, outbox::SessionOutbox, storage,
+    worker::Worker,
+};
 
 /// A try is given up sooner if another coordinator says that it leads.
 const WELCOME_PATIENCE: Duration = Duration::from_secs(10);
@@ -51,7 +54,7 @@ struct Session {
     contact: Contact,
     commands: Streaming<Commands>,
     outbox: SessionOutbox,
-    heartbeat: Duration,
+    heartbeats: Arc<Heartbeats>,
     /// Work whose result no later session would hear of, so it ends with this one.
     errands: JoinSet<()>,
     /// Those that came with the welcome.
@@ -96,8 +99,11 @@ impl Sessions {
         let (outbox, queued) = mpsc::unbounded_channel();
         let hello = self.worker.holdings.open_session(self.worker.info.clone(), &outbox);
         let (release, released) = oneshot::channel();
-        let reports = stream::iter([vec![Report::Hello(Box::new(hello))]])
-            .chain(in_batches(queued, released));
+        let reports = stream::iter([vec![Report::Hello(Box::new(hello))]]).chain(in_batches(
+            self.worker.clone(),
+            queued,
+            released,
+        ));
         let welcomed = self.coordinators.try_leader(async |mut client| {
             let welcome = async {
                 let mut commands = client.session(reports).await?.into_inner();
@@ -116,13 +122,14 @@ impl Sessions {
                 _ => return Err(self.leave(&contact, &Status::unavailable("it sent no welcome"))),
             };
         self.accept(&contact, cluster, epoch)?;
-        let _ = release.send(());
+        let period = heartbeat.clamp(HEARTBEAT_MIN, HEARTBEAT_MAX);
+        let heartbeats = Arc::new(Heartbeats::new(period, Instant::now()));
+        let _ = release.send(heartbeats.clone());
         tracing::info!(leader = &*contact.address, %epoch, "a session has begun");
-        let heartbeat = heartbeat.clamp(HEARTBEAT_MIN, HEARTBEAT_MAX);
         let mut errands = JoinSet::new();
         self.worker.storage().iter().for_each(|storage| storage.forget_mark());
         errands.spawn_on(storage::vet(self.worker.clone(), outbox.clone()), &self.worker.data);
-        Ok(Session { contact, commands, outbox, heartbeat, errands, first_commands })
+        Ok(Session { contact, commands, outbox, heartbeats, errands, first_commands })
     }
 
     fn accept(&mut self, contact: &Contact, cluster: ClusterId, epoch: Epoch) -> Result<(), End> {
@@ -145,11 +152,11 @@ impl Sessions {
     }
 
     async fn attend(&self, mut session: Session) -> End {
-        let mut heartbeats = interval(session.heartbeat);
-        heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let heartbeats = session.heartbeats.clone();
+        let mut next_heartbeat = std::pin::pin!(sleep_until(heartbeats.next()));
         // Counted in heartbeats and not in time, so that a worker that was itself stalled does not
         // take the leader for silent.
-        let unanswered_max = SILENCE_MAX.div_duration_f64(session.heartbeat).ceil() as u32;
+        let unanswered_max = SILENCE_MAX.div_duration_f64(heartbeats.period).ceil() as u32;
         let (mut unanswered, mut idle_heartbeats) = (0, 0u32);
         let mut commands = std::mem::take(&mut session.first_commands);
         let status = loop {
@@ -163,11 +170,20 @@ impl Sessions {
             }
             tokio::select! {
                 message = session.commands.message() => match message {
-                    Ok(Some(more)) => (commands, unanswered) = (more, 0),
+                    Ok(Some(more)) => {
+                        heartbeats.on_heard(Instant::now());
+                        (commands, unanswered) = (more, 0);
+                    }
                     Ok(None) => break Status::unavailable("it ended the session"),
                     Err(status) => break status,
                 },
-                _ = heartbeats.tick() => {
+                () = &mut next_heartbeat => {
+                    while session.errands.try_join_next().is_some() {}
+                    let is_due = heartbeats.take_due(Instant::now());
+                    next_heartbeat.as_mut().reset(heartbeats.next());
+                    if !is_due {
+                        continue;
+                    }
                     if unanswered >= unanswered_max.max(SILENT_HEARTBEATS_MIN) {
                         break Status::unavailable("it fell silent");
                     }
@@ -177,7 +193,6 @@ impl Sessions {
                         self.worker.data.spawn_blocking(crate::memory::return_free_heap);
                     }
                     let _ = session.outbox.send(Report::Alive { memory_used: self.worker.tmpfs.used() });
-                    while session.errands.try_join_next().is_some() {}
                 }
             }
         };
@@ -223,15 +238,18 @@ impl Sessions {
 /// All that is queued goes in one message. Nothing goes before the welcome has been accepted, so a
 /// deposed leader, or another cluster's, hears no more than the hello.
 fn in_batches(
-    queued: mpsc::UnboundedReceiver<Report>,
-    released: oneshot::Receiver<()>,
+    worker: Arc<Worker>,
+    mut queued: mpsc::UnboundedReceiver<Report>,
+    released: oneshot::Receiver<Arc<Heartbeats>>,
 ) -> impl stream::Stream<Item = Reports> {
-    stream::unfold((queued, Some(released)), async |(mut queued, released)| {
-        if let Some(released) = released {
-            released.await.ok()?;
-        }
-        let mut batch = Vec::new();
-        queued.recv_many(&mut batch, REPORTS_PER_MESSAGE_MAX).await;
-        (!batch.is_empty()).then_some((batch, (queued, None)))
-    })
+    let batches = move |heartbeats: Arc<Heartbeats>| {
+        let reports = stream::poll_fn(move |context| queued.poll_recv(context));
+        reports.ready_chunks(REPORTS_PER_MESSAGE_MAX).map(move |mut batch| {
+            if heartbeats.on_speaking(Instant::now()) {
+                batch.push(Report::Memory { used: worker.tmpfs.used() });
+            }
+            batch
+        })
+    };
+    stream::once(async { stream::iter(released.await.map(batches)).flatten() }).flatten()
 }

@@ -231,6 +231,7 @@ impl Core {
                 worker.memory_used = memory_used;
                 self.command(session, Command::Alive);
             }
+            Report::Memory { used } => worker.memory_used = used,
             Report::Short { memory_used, wanted } => {
                 worker.memory_used = memory_used;
                 self.on_short(session, wanted);

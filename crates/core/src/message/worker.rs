@@ -48,9 +48,12 @@ pub enum Report {
     Gained(Vec<FileRef>),
     /// Every copy held at the [`Report::Hello`] has been reported.
     InventoryDone,
-    /// Sent at the interval in [`Command::Welcome`]. `memory_used` counts all that is in the
-    /// tmpfs, with rounding, unfinished outputs and dropped files that are still mapped.
+    /// Sent whenever the worker has sent nothing, or heard nothing, for the `heartbeat` in
+    /// [`Command::Welcome`]. `memory_used` counts all that is in the tmpfs, with rounding,
+    /// unfinished outputs and dropped files that are still mapped.
     Alive { memory_used: ByteCount },
+    /// Joins other reports that have made a [`Report::Alive`] needless, and gets no answer.
+    Memory { used: ByteCount },
     /// The worker is waiting for `wanted` more bytes than it has free. Sent at once, and then
     /// every 100 ms or so while it lasts.
     Short { memory_used: ByteCount, wanted: ByteCount },

@@ -106,7 +106,10 @@ impl Coordinator for Service {
                     if matches!(report, Report::Alive { .. }) && !silent.load(Ordering::SeqCst) {
                         answers.upgrade().map(|answers| answers.send(vec![Command::Alive]));
                     }
-                    let _ = forward.send(report);
+                    let _ = forward.send(match report {
+                        Report::Memory { used } => Report::Alive { memory_used: used },
+                        report => report,
+                    });
                 }
             }
         });

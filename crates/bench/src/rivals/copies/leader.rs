@@ -177,7 +177,10 @@ impl Leader {
                 Report::Uploaded { object, result } => self.on_uploaded(object, result),
                 Report::FetchFailed { file, .. } => self.on_fetch_failed(worker, file),
                 Report::Short { wanted, .. } => self.evict(worker, wanted, None),
-                Report::Hello(_) | Report::Objects(_) | Report::WrongStorage { .. } => {}
+                Report::Hello(_)
+                | Report::Memory { .. }
+                | Report::Objects(_)
+                | Report::WrongStorage { .. } => {}
             }
         }
         self.act();
