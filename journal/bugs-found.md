@@ -173,8 +173,9 @@ storage that is swapped under running workers. A mark with a fixed name and a ra
 a conditional write, which not every S3 has, and its `GET` would queue behind the throttle.
 
 A worker that never saw the mark is retired, since it could get no task past the gate. One that did see it stays and
-only refuses to write, because after a wipe its copies may be all that is left. `regrow check --adopt` is the way out
-when the storage is gone for good. Not caught: a full *copy* of the bucket, which has the mark too, and an older state
+only refuses to write, because after a wipe its copies may be all that is left. `regrow check --adopt` takes another
+storage. At first it did so whatever that lacked, which was a new way to lose data: the log would still have called
+the lost runtime files durable, and new tasks would have relied on them. Now it must lack nothing. Not caught: a full *copy* of the bucket, which has the mark too, and an older state
 of it (`regrow check` finds what that lacks). Tests: `wrong_storage.rs`.
 
 ## One batch could be too large to replicate, or take too long to make

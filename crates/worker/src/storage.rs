@@ -94,8 +94,8 @@ impl Storage {
         let (name, endpoint) = (&worker.config.name, &worker.config.durable.endpoint);
         let why = format!(
             "the durable storage of {name}, at {endpoint}, is not this cluster's: it lacks {}. Give \
-             every worker the same storage, or put back what it held. If that is lost for good, \
-             see `regrow check --adopt`",
+             every worker the same storage, or put back what it held. To move to another, see \
+             `regrow check --adopt`",
             self.checkpoints.key_of_mark(mark)
         );
         tracing::error!("{why}");

@@ -29,8 +29,7 @@ pub(crate) struct Check {
     /// Also read every checkpoint in full, and compare it with its file's digest
     #[arg(long)]
     verify: bool,
-    /// First take this storage for the cluster's, in place of one that is lost for good. Every
-    /// worker must be stopped
+    /// If it lacks nothing, take this storage for the cluster's. Every worker must be stopped
     #[arg(long)]
     adopt: bool,
     #[command(flatten, next_help_heading = "Durable storage, unless `up` started the cluster")]
@@ -51,9 +50,6 @@ impl Check {
     pub(crate) async fn run(self, client: &Client, format: Format) -> Result<()> {
         let (config, cluster) = (Config::discover()?, client.status().await?.cluster);
         let storage = Checkpoints::connect(&self.target(&config)?, &config.token()?, cluster)?;
-        if self.adopt {
-            adopt(client, &storage).await?;
-        }
         let before: Counts = client.list_objects().try_collect().await?;
         let tally = tally(client, self.verify.then_some(&storage)).await?;
         let stored = storage.list().try_concat().await?.into_iter().collect();
@@ -68,6 +64,11 @@ impl Check {
         let json = json!({ "checkpoints": checkpoints, "objects": objects, "problems": problems });
         format.print(json, lines.join("\n"))?;
         ensure!(count == 0, "the metadata and the checkpoints disagree. {ADVICE}");
+        // Only now. A missing runtime file would be relied on by new tasks, whose files could then
+        // never be regrown.
+        if self.adopt {
+            adopt(client, &storage).await?;
+        }
         Ok(())
     }
 

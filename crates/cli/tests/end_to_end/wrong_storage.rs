@@ -71,16 +71,17 @@ fn nothing_is_saved_to_storage_that_was_swapped_under_the_workers() {
 }
 
 #[test]
-fn storage_that_lost_everything_is_used_again_only_once_it_is_adopted() {
+fn other_storage_is_adopted_only_if_it_lacks_nothing_and_no_worker_is_up() {
     let site = Site::up("--workers 1");
     site.put("/b/lost", "lost");
     take_disk(&site);
     site.up_again();
+    site.regrow("check --adopt").fails(1, &["disagree"]);
+    site.regrow("rm /b/lost").succeeds();
     site.regrow("check --adopt").fails(1, &["workers are up"]);
 
     site.cluster.kill(&site.workers()).unwrap();
-    eventually("it is adopted", || site.regrow("check --adopt").text().contains("is missing"));
+    eventually("it is adopted", || site.regrow("check --adopt").code == Some(0));
     site.up_again();
-    site.regrow("rm /b/lost").succeeds();
     site.assert_unharmed();
 }

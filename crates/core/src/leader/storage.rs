@@ -20,8 +20,7 @@ impl Core {
             let has_workers = self.workers.iter().next().is_some() || self.workers.may_yet_report();
             if replaces.is_some() && has_workers {
                 return Err(ErrorKind::Invalid.because(
-                    "durable storage cannot be replaced while workers are up. Copy out what \
-                     `regrow get` still gives from their memory, and stop them all",
+                    "durable storage cannot be replaced while workers are up; stop them all",
                 ));
             }
             self.catalog.put(keys::storage(), &mark);
