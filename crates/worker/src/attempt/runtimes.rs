@@ -24,6 +24,8 @@ use super::{
     folders::{Folder, Folders, TRANSFERS_AT_ONCE_MAX},
 };
 
+/// Manifests outlive the build that wrote them. Raise this with any change to what one holds.
+const MANIFEST_FORMAT: u32 = 1;
 const MANIFESTS_REMEMBERED_MAX: usize = 64;
 const FILES_REMEMBERED_MAX: usize = 32_768;
 
@@ -85,7 +87,7 @@ impl Runtimes {
             let hashes: HashMap<_, _> =
                 kept.buffer_unordered(TRANSFERS_AT_ONCE_MAX).try_collect().await?;
             let manifest = seen.manifest(|file| anyhow::Ok(hashes[file]))?;
-            put(client, postcard::to_stdvec(&manifest)?).await
+            put(client, postcard::to_stdvec(&(MANIFEST_FORMAT, manifest))?).await
         };
         let entry = self.manifests.entry(cluster, seen.clone());
         let hash = entry.get_or_try_init(keep_all).await.copied();
@@ -100,7 +102,12 @@ impl Runtimes {
     ) -> Result<Arc<Folder>, Outcome> {
         let fill = async |folder: PathBuf| {
             let bytes = client.read_addressed(&FilePath::of_runtime(manifest)).await?;
-            let manifest: RuntimeManifest = postcard::from_bytes(&bytes)?;
+            let (format, rest) = postcard::take_from_bytes::<u32>(&bytes)?;
+            anyhow::ensure!(
+                format == MANIFEST_FORMAT,
+                "its manifest has format {format}, not {MANIFEST_FORMAT}; use the regrow that made it"
+            );
+            let manifest: RuntimeManifest = postcard::from_bytes(rest)?;
             let client = client.clone();
             let restore = move || {
                 let mut size = ByteCount::ZERO;
