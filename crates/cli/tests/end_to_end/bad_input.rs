@@ -213,6 +213,32 @@ fn coordinators_refuse_a_wrong_or_missing_token() {
 }
 
 #[test]
+fn coordinators_and_workers_refuse_another_wire_version_and_say_so() {
+    let site = Site::up("--workers 1");
+    let (token, version) = (site.cluster.token().unwrap(), WIRE_VERSION + 1);
+    let worker = workers(&site).remove(0).address;
+    let refusals = block_on(async {
+        let endpoint = format!("http://{}", site.cluster.coordinators()[0]);
+        let channel = tonic::transport::Endpoint::from_shared(endpoint).unwrap().connect_lazy();
+        let mut call = tonic::Request::new(());
+        call.metadata_mut().insert("regrow-token", token.expose().parse().unwrap());
+        call.metadata_mut().insert("regrow-version", version.into());
+        let (mut client, codec) =
+            (tonic::client::Grpc::new(channel), regrow_proto::codec::Postcard::<_, ()>::default());
+        client.ready().await.unwrap();
+        let answer = client.unary(call, "/regrow.Coordinator/Call".parse().unwrap(), codec).await;
+
+        let mut stream = tokio::net::TcpStream::connect(&worker).await.unwrap();
+        data::write_frame(&mut stream, &Greeting { version, token }).await.unwrap();
+        let reply = data::read_frame::<regrow_core::Result<DataReply>>(&mut stream, 1 << 20).await;
+        [answer.unwrap_err().message().to_owned(), reply.unwrap().unwrap_err().message]
+    });
+    for refusal in refusals {
+        assert!(refusal.contains(&format!("wire version {WIRE_VERSION}")), "{refusal}");
+    }
+}
+
+#[test]
 fn workers_and_durable_storage_refuse_a_wrong_or_missing_token() {
     let site = Site::up("--workers 1");
     site.run("--out /b/secret", "printf secret > {out}").succeeds();

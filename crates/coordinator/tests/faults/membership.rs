@@ -1,5 +1,7 @@
 //! Creating a cluster, and changing its coordinators.
 
+use std::time::Duration;
+
 use regrow_core::ErrorKind;
 use regrow_proto::admin::AdminRequest;
 
@@ -62,6 +64,62 @@ async fn every_coordinator_can_be_swapped_for_another_under_load() {
     cluster.start(1);
     cluster.waits_for(1, "not a member").await;
     load.assert_none_lost(&cluster, &[3, 4]).await;
+}
+
+#[tokio::test]
+async fn a_replacement_whose_leader_dies_part_way_is_finished_by_asking_again() {
+    let mut cluster = Cluster::prepare(8).await;
+    cluster.create(3).await;
+    let (load, mut voters) = (Load::start(&cluster), vec![0, 1, 2]);
+    // From before the newcomer has heard of it, to about when it is done.
+    for (new, delay_ms) in (3..).zip([0, 20, 50, 120, 250]) {
+        cluster.start(new);
+        cluster.describe(new).await;
+        load.goes_on().await;
+        let leader = cluster.leader(&voters).await;
+        let old = voters.remove(voters.iter().position(|&voter| voter != leader).unwrap());
+        voters.push(new);
+        let request =
+            AdminRequest::Replace { old: cluster.address(old), new: cluster.address(new) };
+        let (mut client, first_try) = (cluster.client(leader), request.clone());
+        tokio::spawn(async move { client.admin(first_try).await });
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        cluster.kill(leader);
+        cluster.start(leader);
+
+        let mut expected: Vec<_> = voters.iter().map(|&voter| cluster.address(voter)).collect();
+        expected.sort();
+        assert_eq!(cluster.admin_done(leader, request).await.members, expected);
+        cluster.kill(old);
+        for &voter in &voters {
+            cluster.caught_up(voter).await;
+        }
+    }
+    load.goes_on().await;
+    load.assert_none_lost(&cluster, &voters).await;
+}
+
+#[tokio::test]
+async fn a_disk_from_before_a_replacement_catches_up_with_the_new_members() {
+    let mut cluster = Cluster::prepare(4).await;
+    cluster.create(3).await;
+    let [a, b, c] = cluster.roles().await;
+    let copy = cluster.back_up(b).await;
+    cluster.start(3);
+    cluster
+        .admin_done(a, AdminRequest::Replace { old: cluster.address(c), new: cluster.address(3) })
+        .await;
+    cluster.write(&[a, b, 3], "precious").await;
+    // By B's old disk, B and C are a majority.
+    [a, b, c].into_iter().for_each(|index| cluster.kill(index));
+    cluster.restore(b, copy);
+    cluster.start(b);
+    cluster.start(c);
+    cluster.assert_silent(&[b, c]).await;
+
+    cluster.start(a);
+    cluster.assert_has(&[a, b, c, 3], "precious").await;
+    cluster.caught_up(b).await;
 }
 
 #[tokio::test]
