@@ -120,7 +120,8 @@ overlapped, so a stage's width is 1. That is the safe answer. The benchmark uses
 | the largest idle worker, RSS / PSS in MiB | 18.7 / 5.1 | 17.6 / 3.5 | 17.1 / 2.9 |
 | killed with the leader / false deaths / failed jobs | 2 / 0 / 0 | 12 / 0 / 0 | 120 / 0 / 0 |
 
-The growth in the leader's CPU is 1.76, which **misses the bar of 1.5**. Shorter runs gave 1.82 and 1.26.
+The growth in the leader's CPU was 1.76, which missed the bar of 1.5. Shorter runs gave 1.82 and 1.26.
+[heartbeats.md](heartbeats.md) has what was done about it, and newer figures.
 
 **An idle worker** had 24.9 MiB resident after a few jobs, and a PSS of 2 to 3: nearly all of it was
 shared pages of the one binary, which the kernel maps sixteen at a time. Gathering start-up code in the
@@ -132,8 +133,7 @@ heap for each slot did.
 **Heartbeats** are most of the growth in the leader's CPU for a task: a thousand idle workers cost
 0.26 of a core, and 0.16 to 0.20 once the core took heartbeats at its ticks instead of waking for each. This
 machine runs no more tasks with 996 workers than with 100, so ten times the heartbeats are charged to
-the same tasks, which real machines would not do. Leaving out heartbeats while other messages flow
-would remove most of the rest. It would also halve the margin before a worker is doubted, so we did not.
+the same tasks, which real machines would not do.
 
 ## Scans that remain
 Each tick looks at every worker three times (silence, recalls, drains). Losing a session visits the
