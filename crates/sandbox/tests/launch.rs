@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use regrow_sandbox::{Pins, Status};
+use regrow_sandbox::{Cause, Pins, Status};
 use support::{Slot, build, keep_runtime, modes};
 
 fn pins() -> Option<Pins> {
@@ -200,4 +200,100 @@ fn a_launcher_leaves_the_users_pipe_allowance_to_tasks() {
     let open = |path| File::options().read(true).write(true).open(path).unwrap();
     let sizes = pipes.map(|path| rustix::pipe::fcntl_getpipe_size(open(path)).unwrap());
     assert_eq!(sizes.max(), Some(4096));
+}
+
+/// Threads, children, alarms and other calls among many readings of the clock, all of which it
+/// prints a checksum of. With an argument it reads by way of `syscall`, which can get no stub. On
+/// standard error it says whether the C library's code for reading was changed.
+const READING_THE_CLOCK: &str = r#"
+    #include <pthread.h>
+    #include <signal.h>
+    #include <stdio.h>
+    #include <string.h>
+    #include <sys/syscall.h>
+    #include <sys/time.h>
+    #include <time.h>
+    #include <unistd.h>
+    int is_trapped; volatile unsigned long sum;
+    void note(int clock, long by) {
+        struct timespec now;
+        if (is_trapped) syscall(SYS_clock_gettime, clock, &now); else clock_gettime(clock, &now);
+        if (now.tv_nsec >= 1000000000) _exit(1);
+        sum = (sum * 31 + now.tv_sec) * 31 + now.tv_nsec + by;
+    }
+    void ring(int signal) { note(CLOCK_REALTIME, 9); }
+    void *work(void *name) {
+        for (int i = 0; i < 40000; i++) {
+            note(i % 1000 ? i % 2 : CLOCK_PROCESS_CPUTIME_ID, (long)name);
+            if (i % 7001 == 0) usleep(3000);
+            for (int j = 0; i % 4999 == 0 && j < i % 80; j++) access("/", 0);
+        }
+        return 0;
+    }
+    int main(int count, char **arguments) {
+        char before[128];
+        memcpy(before, clock_gettime, sizeof before);
+        is_trapped = count > 1;
+        signal(SIGALRM, ring);
+        setitimer(ITIMER_REAL, &(struct itimerval){{0, 70000}, {0, 70000}}, 0);
+        pthread_t threads[2];
+        for (long i = 0; i < 2; i++) pthread_create(&threads[i], 0, work, (void *)i);
+        for (int i = 0; i < 2; i++) pthread_join(threads[i], 0);
+        if (!fork()) { work(0); dprintf(1, "%lx ", sum); execl("/bin/date", "date", "+%N", 0); }
+        if (!vfork()) { note(CLOCK_MONOTONIC, 3); execl("/bin/true", "true", 0); }
+        work(0);
+        while (wait(0) > 0);
+        note(CLOCK_MONOTONIC, 0);
+        printf("%lx %d\n", sum, clock_gettime(CLOCK_MONOTONIC, 0));
+        fprintf(stderr, "%d", !!memcmp(before, clock_gettime, sizeof before));
+    }"#;
+
+#[test]
+fn readings_of_the_clock_are_the_same_with_a_stub_as_with_traps() {
+    let mut slot = Slot::new();
+    slot.compile(READING_THE_CLOCK);
+    for causes in [&[][..], &[Cause::Clock, Cause::Schedule]] {
+        let [leased, trapped] = ["", "trapped"].map(|way| {
+            let pins = Some(Pins::new(7).changing(causes));
+            let (exit, output) = slot.run(&slot.script(&format!("exec /program/main {way}"), pins));
+            (exit.stderr, String::from_utf8(output).unwrap())
+        });
+        assert_eq!((&leased.0[..], &trapped.0[..]), ("1", "0"));
+        assert_eq!(leased.1, trapped.1);
+    }
+}
+
+#[test]
+fn the_clock_is_never_behind_what_a_process_read_before_it_ended() {
+    let mut slot = Slot::new();
+    slot.compile(
+        r#"
+        #include <stdio.h>
+        #include <time.h>
+        int main(void) {
+            struct timespec now;
+            printf("1577836800.");
+            for (int i = 0; i < 300; i++) clock_gettime(CLOCK_REALTIME, &now);
+            printf("%09ld\n", now.tv_nsec);
+        }"#,
+    );
+    let output = slot.output(&slot.script("/program/main; date +%s.%N", pins()));
+    assert!(output.lines().count() == 2 && output.lines().is_sorted(), "{output}");
+}
+
+#[test]
+fn pausing_leaves_no_trace_in_a_lease() {
+    let mut slot = Slot::new();
+    slot.compile(READING_THE_CLOCK);
+    let spec = slot.script("/program/main; date +%N", pins());
+    let expected = slot.output(&spec);
+    for _ in 0..20 {
+        let mut running = slot.sandbox.spawn(&spec).unwrap();
+        while running.wait_for(Duration::from_micros(100)).unwrap().is_none() {
+            running.pause();
+            running.resume();
+        }
+        drop(running);
+        assert_eq!(fs::read_to_string(slot.path("out/0")).unwrap(), expected);
+    }
 }

@@ -12,8 +12,10 @@ impl Tracer<'_, '_> {
     pub(super) fn serve(&mut self, call: &Call) -> Traced<Reply> {
         let [first, second, third, fourth, ..] = call.arguments;
         match call.number {
-            SYS_clock_gettime | SYS_clock_getres | SYS_gettimeofday | SYS_time | SYS_times
-            | SYS_getrusage => self.tell_time(call),
+            SYS_clock_gettime => self.read_clock(call),
+            SYS_clock_getres | SYS_gettimeofday | SYS_time | SYS_times | SYS_getrusage => {
+                self.tell_time(call)
+            }
             SYS_nanosleep => self.sleep(call, first, false),
             SYS_clock_nanosleep => self.sleep(call, third, second as i32 & TIMER_ABSTIME != 0),
             SYS_alarm | SYS_setitimer => self.set_alarm(call),

@@ -44,6 +44,11 @@ impl Clock {
         self.start
     }
 
+    /// How far each reading moves it.
+    pub(super) fn step(&self) -> Duration {
+        self.step
+    }
+
     /// The time since 1970, which is also what the monotonic clocks show.
     pub(super) fn now(&self) -> Duration {
         self.start.saturating_add(self.elapsed)

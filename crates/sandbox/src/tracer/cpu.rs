@@ -126,7 +126,7 @@ impl Tracer<'_, '_> {
         (registers.rax, registers.rdx) = (counter & 0xffff_ffff, counter >> 32);
         registers.rip += length;
         // So that a thread that waits for the counter to move lets the others run.
-        self.schedule.count_call();
+        self.schedule.count_calls(1);
         thread.set_registers(&registers).map(|()| true)
     }
 }

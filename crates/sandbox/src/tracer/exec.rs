@@ -68,6 +68,7 @@ impl Tracer<'_, '_> {
         threads.retain(|_, thread| thread.process != process);
         threads.insert(process, Thread::new(process, traps_streams));
         self.schedule.current = process;
+        self.readers.forget(process);
         self.schedule.wake(Wait::Borrower(process));
         self.schedule.wake(Wait::Streams);
         let registers = process.registers()?;

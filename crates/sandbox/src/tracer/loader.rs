@@ -33,7 +33,7 @@ const LOAD_EBX: u8 = 0xbb;
 const LOAD_ECX: u8 = 0xb9;
 const LOAD_EDX: u8 = 0xba;
 const JUMP: u8 = 0xe9;
-const JUMP_BYTES: usize = 5;
+pub(super) const JUMP_BYTES: usize = 5;
 
 /// The loaders that this launcher has looked at.
 #[derive(Default)]
@@ -138,8 +138,7 @@ fn stub_for(byte_before: u8, code: &[u8]) -> Option<(Vec<u8>, usize)> {
         Some(u32::from_le_bytes(*code.strip_prefix(&[load])?.first_chunk()?))
     };
     let leaf = constant(code, LOAD_EAX).filter(|leaf| leaf & 0x7fff_ff80 == 0)?;
-    // A prefix would make it a load of another register.
-    if matches!(byte_before, 0x40..=0x4f | 0x66) {
+    if is_prefix(byte_before) {
         return None;
     }
     let rest = &code[JUMP_BYTES..];
@@ -163,7 +162,12 @@ fn stub_for(byte_before: u8, code: &[u8]) -> Option<(Vec<u8>, usize)> {
     Some((stub, JUMP_BYTES + between.len() + CPUID.len()))
 }
 
-fn jump(from: usize, to: usize) -> [u8; JUMP_BYTES] {
+/// Whether this byte could make the load after it one of another register.
+pub(super) fn is_prefix(byte: u8) -> bool {
+    matches!(byte, 0x40..=0x4f | 0x66)
+}
+
+pub(super) fn jump(from: usize, to: usize) -> [u8; JUMP_BYTES] {
     let [a, b, c, d] = (to as i32 - (from + JUMP_BYTES) as i32).to_le_bytes();
     [JUMP, a, b, c, d]
 }

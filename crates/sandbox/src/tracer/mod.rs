@@ -15,6 +15,7 @@ mod elf;
 mod exec;
 mod files;
 mod futex;
+mod lease;
 mod loader;
 mod lookup;
 mod machine;
@@ -35,6 +36,7 @@ use self::{
     clock::Clock,
     core::SharedCore,
     files::Files,
+    lease::Readers,
     loader::Shortcuts,
     lookup::Lookup,
     machine::Randomness,
@@ -109,6 +111,7 @@ struct Tracer<'run, 'socket> {
     first: Tracee,
     schedule: Schedule,
     clock: Clock,
+    readers: Readers,
     randomness: Randomness,
     lookup: Lookup<'run>,
     files: Files,
@@ -156,6 +159,7 @@ pub(crate) fn run(
         first,
         schedule: Schedule::new(first, pins),
         clock: Clock::new(pins),
+        readers: Readers::default(),
         randomness: Randomness::new(pins.seed()),
         lookup: Lookup::new(root),
         files: Files::default(),
@@ -216,7 +220,7 @@ impl Tracer<'_, '_> {
             if let Some(state) = self.schedule.threads.get_mut(&thread) {
                 state.forget_call();
             }
-            self.schedule.count_call();
+            self.schedule.count_calls(1);
             // What was decided must take effect before another thread can make it untrue.
             let is_under_way = matches!(reply, Reply::Proceed | Reply::Wait(_));
             if !is_under_way && !self.schedule.keeps_turn() {
@@ -224,7 +228,7 @@ impl Tracer<'_, '_> {
             }
         }
         let signal = std::mem::take(&mut self.thread().signal);
-        let stop = self.resume(thread, Resume::Freely, signal)?;
+        let stop = self.resume_with_lease(thread, signal)?;
         self.note(stop)
     }
 

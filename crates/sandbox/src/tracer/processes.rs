@@ -52,6 +52,7 @@ impl Tracer<'_, '_> {
         }
         let process = if flags & libc::CLONE_THREAD != 0 { parent.process } else { child };
         let thread = Thread::new(process, parent.traps_streams);
+        self.readers.inherit(self.schedule.current_process(), process);
         self.schedule.add(child, thread);
         Ok(Reply::Done)
     }
@@ -102,6 +103,7 @@ impl Tracer<'_, '_> {
         }
         if id == thread.process {
             self.clock.cancel_alarm(id);
+            self.readers.forget(id);
             for wait in [Wait::Child, Wait::Streams, Wait::Borrower(id)] {
                 self.schedule.wake(wait);
             }

@@ -138,8 +138,12 @@ impl Schedule {
         }
     }
 
-    pub(super) fn count_call(&mut self) {
-        self.calls_left = self.calls_left.saturating_sub(1);
+    pub(super) fn calls_left(&self) -> u32 {
+        self.calls_left
+    }
+
+    pub(super) fn count_calls(&mut self, calls: u32) {
+        self.calls_left = self.calls_left.saturating_sub(calls);
     }
 
     /// For a call that will be made again for a reason that may not repeat.

@@ -247,6 +247,10 @@ impl Call {
         })
     }
 
+    pub(super) fn next_instruction(&self) -> u64 {
+        self.registers.rip
+    }
+
     pub(super) fn stack_pointer(&self) -> u64 {
         self.registers.rsp
     }
