@@ -33,6 +33,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [metadata-store.md](metadata-store.md): Raft over RocksDB, with a log of writes and not commands.
 - [restarted-coordinators.md](restarted-coordinators.md): coming back with an old or empty disk.
 - [metadata-scale.md](metadata-scale.md): fifty million files, a thousand workers, and where one Raft group ends.
+- [heartbeats.md](heartbeats.md): sending them only in silence, and what that saves a leader of a thousand workers.
 - [client-silence.md](client-silence.md): telling a silent node from a busy one.
 - [local-launcher.md](local-launcher.md): why `regrow up` has no daemon.
 
@@ -66,7 +67,7 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | `metadata`: `commit_p99_ms`, `rss_gib` | 20, 4 | **66**, **4.08** |
 | `metadata`: `disk_bytes_per_file`, `failover_s`, `restart_s` | 250, 3, 10 | 69, 2.2, 2.0 |
 | `scale`: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.1 |
-| `scale`: `leader_cpu_per_task_growth` | 1.5 | **1.78** |
+| `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.07, 1.25, 1.46 |
 | `faults`, two runs of 30 minutes: `faults`, `operations` | 300, 1,000,000 | 545 and 536; 3.3 and 3.2 million |
 | `faults`: `violations` | 0 | 0 with seed 4; **2** with a new seed, both one bug, since fixed ([bugs-found.md](bugs-found.md)) |
 | simulator: seeds with a violation | 0 of 10,000 | 0 of 10,000 |
