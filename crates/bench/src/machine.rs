@@ -96,6 +96,10 @@ impl CpuTime {
         Ok(Self { user: user + nice, system, idle: idle + io_wait })
     }
 
+    pub(crate) fn busy_share(self) -> f64 {
+        (self.user + self.system) as f64 / (self.user + self.system + self.idle).max(1) as f64
+    }
+
     pub(crate) fn since(self, earlier: Self) -> Self {
         Self {
             user: self.user.saturating_sub(earlier.user),

@@ -8,6 +8,7 @@ mod cluster;
 mod demo;
 mod io;
 mod machine;
+mod machines;
 mod marlow;
 mod metadata;
 mod model;
@@ -43,6 +44,9 @@ enum Command {
     Tail(tail::Arguments),
     /// Writing and reading large files, against no store and Alluxio, and a file that all read
     Io(io::Arguments),
+    /// The main job with a machine for each node: how it scales, and against two copies
+    #[command(subcommand)]
+    Machines(machines::Step),
     /// What the sandbox costs, against the same programs run natively
     Sandbox(sandbox::Arguments),
     /// Lose racks, and all workers, under the main job's load, and audit the budget and the reruns
@@ -71,6 +75,7 @@ fn main() -> ExitCode {
         Command::Rivals(arguments) => machine::until_interrupted(rivals::run(arguments)),
         Command::Tail(arguments) => machine::until_interrupted(tail::run(arguments)),
         Command::Io(arguments) => io::run(&arguments),
+        Command::Machines(step) => machine::until_interrupted(machines::run(step)),
         Command::Sandbox(arguments) => sandbox::run(&arguments),
         Command::Recovery(arguments) => machine::until_interrupted(recovery::run(arguments)),
         Command::Pressure(arguments) => machine::until_interrupted(pressure::run(arguments)),

@@ -81,7 +81,7 @@ impl Setup {
         let (plan, _inputs) = Plan::prepare(workload, slots, deadline).await?;
         report::announce("no store, huge pages");
         let reference = no_store::run(&plan, Medium::HugeTmpfs).await?;
-        let options = cluster_options(&plan, Ratios::of(&reference));
+        let options = cluster_options(&plan.workload, slots, Ratios::of(&reference));
         Ok(Self { plan, reference, options, _inputs })
     }
 
@@ -92,21 +92,21 @@ impl Setup {
 }
 
 /// One single-slot worker for each slot, at Marlow's ratios.
-pub(crate) fn cluster_options(plan: &Plan, ratios: Ratios) -> Options {
-    let mut memory = ratios.memory().scaled(1.0 / plan.slots as f64);
+pub(crate) fn cluster_options(workload: &Workload, slots: usize, ratios: Ratios) -> Options {
+    let mut memory = ratios.memory().scaled(1.0 / slots as f64);
     // A run of a few jobs leaves slots idle, and so derives less memory than its tasks need.
-    let least = plan.workload.largest_task().scaled(2.0).max(ByteCount::mib(64));
+    let least = workload.largest_task().scaled(2.0).max(ByteCount::mib(64));
     if memory < least {
         println!("NOT AT MARLOW'S RATIOS: {memory} a worker is too little, so each has {least}");
         memory = least;
     }
     Options {
-        racks: plan.slots.min(RACKS_MAX) as u32,
+        racks: slots.min(RACKS_MAX) as u32,
         coordinators: 3,
         slots: 1,
         memory,
         durable_rate: ratios.durable_rate(),
         budget: ratios.budget(),
-        ..Options::with_workers(plan.slots as u32)
+        ..Options::with_workers(slots as u32)
     }
 }

@@ -1,4 +1,4 @@
-//! Runs a workload on a fresh local regrow cluster, with or without a fault, and times it.
+//! Runs a workload on a fresh regrow cluster, with or without a fault, and times it.
 
 mod jobs;
 mod testbed;
@@ -14,7 +14,7 @@ use regrow::local::Options;
 use regrow_core::{ByteCount, Totals};
 
 pub(crate) use jobs::Translator;
-pub(crate) use testbed::Testbed;
+pub(crate) use testbed::{Nodes, Testbed};
 
 use crate::{
     machine::CpuTime,
@@ -41,6 +41,7 @@ pub(crate) enum HalfTime {
 }
 
 pub(crate) struct Run {
+    pub(crate) end: Instant,
     pub(crate) outcome: Outcome,
     pub(crate) observed: Observed,
 }
@@ -68,8 +69,7 @@ impl fmt::Display for RackLoss {
     }
 }
 
-/// The clock starts when the stored files and the program are in the cluster, before the first job
-/// is submitted. It stops when the client has heard that the last job has ended.
+/// On a cluster on this machine.
 pub(crate) async fn run(
     plan: &Plan,
     options: &Options,
@@ -78,7 +78,17 @@ pub(crate) async fn run(
 ) -> Result<Run> {
     let meter = Meter::new()?;
     let testbed = Testbed::start(plan, options, folder_to_keep).await?;
+    run_on(&testbed, &meter, plan, fault).await
+}
 
+/// The clock starts when the stored files and the program are in the cluster, before the first job
+/// is submitted. It stops when the client has heard that the last job has ended.
+pub(crate) async fn run_on(
+    testbed: &Testbed<impl Nodes>,
+    meter: &Meter,
+    plan: &Plan,
+    fault: Fault,
+) -> Result<Run> {
     let cpu_before = CpuTime::since_boot()?;
     let start = Instant::now();
     let jobs = async {
@@ -87,7 +97,7 @@ pub(crate) async fn run(
     };
     let mut loss = None;
     let faults = async {
-        loss = inject(fault, &testbed, plan, start).await?;
+        loss = inject(fault, testbed, plan, start).await?;
         std::future::pending().await
     };
     let (job_times, usage) = tokio::select! {
@@ -105,6 +115,7 @@ pub(crate) async fn run(
     let tasks_rebuilt = testbed.status().await?.totals.tasks_rebuilt;
     let tasks_rebuilt_afterwards = tasks_rebuilt.saturating_sub(totals.tasks_rebuilt);
     Ok(Run {
+        end: start + elapsed,
         outcome: Outcome { elapsed, cpu, job_times, outputs },
         observed: Observed { totals, usage, loss, read_back_time, tasks_rebuilt_afterwards },
     })
@@ -113,7 +124,7 @@ pub(crate) async fn run(
 /// It has no deadline of its own, because it is dropped when the jobs end.
 async fn inject(
     fault: Fault,
-    testbed: &Testbed,
+    testbed: &Testbed<impl Nodes>,
     plan: &Plan,
     start: Instant,
 ) -> Result<Option<RackLoss>> {

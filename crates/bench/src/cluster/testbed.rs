@@ -1,4 +1,4 @@
-//! A local cluster with a workload's stored files in it, and the steps that runs are made of.
+//! A cluster with a workload's stored files in it, and the steps that runs are made of.
 
 use std::{
     collections::BTreeMap,
@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use regrow::local::{Guard, Options, Role};
 use regrow_client::{Client, JobError, Program};
 use regrow_core::{ByteCount, ClusterStatus, JobId, Recipe};
+use regrow_proto::Token;
 use tokio::time::timeout_at;
 
 use super::jobs::Translator;
@@ -24,12 +25,21 @@ use crate::{
 const UPLOADS_AT_ONCE: usize = 8;
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 
+/// Where a cluster's processes are: on this machine, or on others.
+pub(crate) trait Nodes {
+    /// Kills a rack's workers with SIGKILL, and gives their names.
+    async fn kill_rack(&self, rack: &str) -> Result<Vec<String>>;
+
+    /// Kills the coordinators, and gives what a leader in this process needs to serve the workers.
+    async fn depose(&self) -> Result<(String, Token)>;
+}
+
 /// Dropping it takes the cluster down, and then removes its folder.
-pub(crate) struct Testbed {
+pub(crate) struct Testbed<Cluster = Guard> {
     pub(crate) client: Client,
     pub(crate) program: Recipe,
-    pub(crate) cluster: Guard,
-    _scratch: Scratch,
+    pub(crate) cluster: Cluster,
+    _scratch: Option<Scratch>,
 }
 
 impl Testbed {
@@ -46,7 +56,30 @@ impl Testbed {
         ensure!(!folder.exists(), "{} exists: remove it, or choose another", folder.display());
         let cluster = Guard::up(&machine::program_beside_this_one("regrow")?, &folder, &options)?;
         let client = Client::new(cluster.coordinators(), cluster.token()?);
+        let testbed = Self::load(cluster, client, plan).await?;
+        Ok(Self { _scratch: Some(scratch), ..testbed })
+    }
+}
 
+impl Nodes for Guard {
+    async fn kill_rack(&self, rack: &str) -> Result<Vec<String>> {
+        let mut workers = self.rack(rack);
+        workers.retain(|node| node.role == Role::Worker);
+        let names = workers.iter().map(|worker| worker.name.clone()).collect();
+        let cluster = (**self).clone();
+        tokio::task::spawn_blocking(move || cluster.kill(&workers)).await??;
+        Ok(names)
+    }
+
+    async fn depose(&self) -> Result<(String, Token)> {
+        self.kill(&self.role(Role::Coordinator))?;
+        Ok((self.coordinators().swap_remove(0), self.token()?))
+    }
+}
+
+impl<Cluster: Nodes> Testbed<Cluster> {
+    /// Uploads the program and the stored files.
+    pub(crate) async fn load(cluster: Cluster, client: Client, plan: &Plan) -> Result<Self> {
         let program = Program::new([operator_program()?.to_string_lossy()]);
         let program = client.upload_program(&program).await?;
         let uploads = stream::iter(&plan.workload.stored).map(async |file| {
@@ -54,7 +87,7 @@ impl Testbed {
             anyhow::Ok(())
         });
         uploads.buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
-        Ok(Self { client, program, cluster, _scratch: scratch })
+        Ok(Self { client, program, cluster, _scratch: None })
     }
 
     /// Submits one job after another, since that sets their ages and a hand-off needs an id.
@@ -125,14 +158,8 @@ impl Testbed {
         fullest.context("the cluster has no workers")
     }
 
-    /// Kills a rack's workers with SIGKILL, and gives their names.
     pub(crate) async fn kill_rack(&self, rack: &str) -> Result<Vec<String>> {
-        let mut workers = self.cluster.rack(rack);
-        workers.retain(|node| node.role == Role::Worker);
-        let names = workers.iter().map(|worker| worker.name.clone()).collect();
-        let cluster = self.cluster.clone();
-        tokio::task::spawn_blocking(move || cluster.kill(&workers)).await??;
-        Ok(names)
+        self.cluster.kill_rack(rack).await
     }
 
     /// Reads every kept output in full. Those that cannot be read in time are left out.

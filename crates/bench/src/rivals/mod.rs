@@ -8,13 +8,14 @@ mod copies;
 mod ray;
 mod report;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use regrow::local::Options;
 
-use self::{copies::Protection, report::Standings};
+pub(crate) use self::copies::{Protection, run_on as run_copies_on};
+use self::report::Standings;
 use crate::{
     cluster::{self, Fault, HalfTime, Observed},
     outcome::Outcome,
@@ -47,12 +48,13 @@ enum Contender {
 }
 
 /// One contender's run.
-struct Run {
-    outcome: Outcome,
+pub(crate) struct Run {
+    pub(crate) end: Instant,
+    pub(crate) outcome: Outcome,
     usage: Usage,
-    read_back_time: Duration,
+    pub(crate) read_back_time: Duration,
     /// Shows whether it was held back by what it must be: the slots, or else the link.
-    limits: Option<String>,
+    pub(crate) limits: Option<String>,
 }
 
 pub(crate) async fn run(arguments: Arguments) -> Result<()> {
@@ -104,20 +106,25 @@ impl Contender {
         match self {
             Self::Regrow => {
                 let fault = Fault::LoseFullestRack(HalfTime::HalfOfTasksSaved);
-                let run =
-                    cluster::run(plan, options, fault, flags.folder_to_keep(self.key())).await?;
-                let Observed { totals, usage, read_back_time, tasks_rebuilt_afterwards, .. } =
-                    run.observed;
-                let limits = format!(
-                    "{} tasks held at the gate, {} rebuilt, and {tasks_rebuilt_afterwards} on read-back",
-                    totals.tasks_held, totals.tasks_rebuilt,
-                );
-                Ok(Run { outcome: run.outcome, usage, read_back_time, limits: Some(limits) })
+                Ok(cluster::run(plan, options, fault, flags.folder_to_keep(self.key()))
+                    .await?
+                    .into())
             }
             Self::TwoCopies => copies::run(plan, options, Protection::Copies(2)).await,
             Self::ThreeCopies => copies::run(plan, options, Protection::Copies(3)).await,
             Self::WriteThrough => copies::run(plan, options, Protection::WriteThrough).await,
             Self::Ray => ray::run(plan, options).await,
         }
+    }
+}
+
+impl From<cluster::Run> for Run {
+    fn from(cluster::Run { end, outcome, observed }: cluster::Run) -> Self {
+        let Observed { totals, usage, read_back_time, tasks_rebuilt_afterwards, .. } = observed;
+        let limits = format!(
+            "{} tasks held at the gate, {} rebuilt, and {tasks_rebuilt_afterwards} on read-back",
+            totals.tasks_held, totals.tasks_rebuilt,
+        );
+        Self { end, outcome, usage, read_back_time, limits: Some(limits) }
     }
 }

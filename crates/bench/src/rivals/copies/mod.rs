@@ -18,13 +18,13 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use regrow::local::{Options, Role};
+use regrow::local::Options;
 use regrow_core::{ByteRate, FilePath, Request, Response, Source};
 
 use self::leader::{Leader, Phase};
 use super::Run;
 use crate::{
-    cluster::Testbed,
+    cluster::{Nodes, Testbed},
     machine::CpuTime,
     outcome::Outcome,
     processes::until,
@@ -37,23 +37,31 @@ const TICK: Duration = Duration::from_millis(20);
 
 /// What a task's outputs need before it is saved.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Protection {
+pub(crate) enum Protection {
     /// So many copies in memory, each on another rack.
     Copies(usize),
     /// A checkpoint. Readers use the copy in memory for as long as there is one.
     WriteThrough,
 }
 
-/// Runs the plan, and kills the fullest rack when half of its tasks are saved.
+/// On a cluster on this machine.
 pub(super) async fn run(plan: &Plan, options: &Options, protection: Protection) -> Result<Run> {
     let meter = Meter::new()?;
     let testbed =
         Testbed::start(plan, &Options { coordinators: 1, ..options.clone() }, None).await?;
-    let leader = Arc::new(Mutex::new(successor(&testbed, &plan.workload, protection).await?));
-    let cluster = &testbed.cluster;
-    cluster.kill(&cluster.role(Role::Coordinator))?;
-    let _server =
-        service::serve(&cluster.coordinators()[0], cluster.token()?, leader.clone()).await?;
+    run_on(&testbed, &meter, plan, protection).await
+}
+
+/// Runs the plan, and kills the fullest rack when half of its tasks are saved.
+pub(crate) async fn run_on(
+    testbed: &Testbed<impl Nodes>,
+    meter: &Meter,
+    plan: &Plan,
+    protection: Protection,
+) -> Result<Run> {
+    let leader = Arc::new(Mutex::new(successor(testbed, &plan.workload, protection).await?));
+    let (address, token) = testbed.cluster.depose().await?;
+    let _server = service::serve(&address, token, leader.clone()).await?;
     let all_are_up = async || Ok(leader.lock().workers_up().count() == plan.slots);
     until("the workers to join the rival", TAKEOVER_PATIENCE, all_are_up).await?;
 
@@ -61,7 +69,7 @@ pub(super) async fn run(plan: &Plan, options: &Options, protection: Protection) 
     leader.lock().phase = Phase::Running;
     leader.lock().act();
     let jobs = async {
-        tokio::try_join!(await_jobs(&leader, plan, start), lose_rack(&leader, &testbed, plan))
+        tokio::try_join!(await_jobs(&leader, plan, start), lose_rack(&leader, testbed, plan))
     };
     let (_, usage) = meter.during(std::process::id(), jobs).await?;
     let cpu = CpuTime::since_boot()?.since(cpu_before);
@@ -79,12 +87,18 @@ pub(super) async fn run(plan: &Plan, options: &Options, protection: Protection) 
     let reading_starts = Instant::now();
     let outputs = testbed.read_back(plan).await;
     let outcome = Outcome { elapsed, cpu, job_times, outputs };
-    Ok(Run { outcome, usage, read_back_time: reading_starts.elapsed(), limits: Some(limits) })
+    Ok(Run {
+        end: start + elapsed,
+        outcome,
+        usage,
+        read_back_time: reading_starts.elapsed(),
+        limits: Some(limits),
+    })
 }
 
 /// A leader that knows where the cluster has put the program and the stored files.
 async fn successor(
-    testbed: &Testbed,
+    testbed: &Testbed<impl Nodes>,
     workload: &Workload,
     protection: Protection,
 ) -> Result<Leader> {
@@ -119,7 +133,11 @@ async fn await_jobs(leader: &Mutex<Leader>, plan: &Plan, start: Instant) -> Resu
     }
 }
 
-async fn lose_rack(leader: &Mutex<Leader>, testbed: &Testbed, plan: &Plan) -> Result<()> {
+async fn lose_rack(
+    leader: &Mutex<Leader>,
+    testbed: &Testbed<impl Nodes>,
+    plan: &Plan,
+) -> Result<()> {
     let half = plan.workload.task_count() / 2;
     until("half of the tasks", plan.deadline, async || Ok(leader.lock().tasks_saved >= half))
         .await?;

@@ -74,7 +74,13 @@ pub(super) async fn run(plan: &Plan, options: &Options) -> Result<Run> {
     let reading_starts = Instant::now();
     let outputs = read_back(plan, scratch.path(), &job_times)?;
     let outcome = Outcome { elapsed: elapsed.unwrap_or_default(), cpu, job_times, outputs };
-    Ok(Run { outcome, usage, read_back_time: reading_starts.elapsed(), limits: None })
+    Ok(Run {
+        end: reading_starts,
+        outcome,
+        usage,
+        read_back_time: reading_starts.elapsed(),
+        limits: None,
+    })
 }
 
 fn result_path(folder: &Path, path: &str) -> PathBuf {
