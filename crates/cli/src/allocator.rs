@@ -6,10 +6,17 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
+    ptr::null_mut,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use libmimalloc_sys::mi_manage_os_memory_ex;
 use mimalloc::MiMalloc;
+
+/// Address space only. A heap that outgrows it goes on in small pages.
+const ARENA_BYTES: usize = 12 << 30;
+/// A heap stays in small pages up to this size, so that a small cluster takes no more memory.
+const SMALL_HEAP_BYTES: usize = 128 << 20;
 
 #[global_allocator]
 static ALLOCATOR: Switch = Switch;
@@ -19,7 +26,24 @@ struct Switch;
 
 /// There is no way back. Blocks from before still go back to the system's allocator.
 pub(crate) fn use_mimalloc() {
+    use_huge_pages_when_large();
     USES_MIMALLOC.store(true, Relaxed);
+}
+
+/// A leader with millions of copies reaches all over its heap, and mostly waits for page tables.
+/// If the host refuses any of this, it is only slower.
+fn use_huge_pages_when_large() {
+    let access = libc::PROT_READ | libc::PROT_WRITE;
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
+    // SAFETY: the mapping is new, and is given to mimalloc for good, as committed and zeroed.
+    unsafe {
+        let arena = libc::mmap(null_mut(), ARENA_BYTES, access, flags, -1, 0);
+        if arena != libc::MAP_FAILED {
+            let large = arena.byte_add(SMALL_HEAP_BYTES);
+            libc::madvise(large, ARENA_BYTES - SMALL_HEAP_BYTES, libc::MADV_HUGEPAGE);
+            mi_manage_os_memory_ex(arena, ARENA_BYTES, true, false, true, -1, false, null_mut());
+        }
+    }
 }
 
 fn is_mimallocs(block: *mut u8) -> bool {

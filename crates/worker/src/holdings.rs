@@ -54,10 +54,11 @@ impl Holdings {
     pub(crate) fn open_session(&self, worker: WorkerInfo, session: &SessionOutbox) -> Hello {
         let state = self.state.lock();
         let State { cluster, copies, running, finished } = &*state;
-        let mut files = copies.keys().copied().peekable();
-        while files.peek().is_some() {
-            let page = files.by_ref().take(INVENTORY_PAGE_FILES).collect();
-            let _ = session.send(Report::Gained(page));
+        let mut files: Vec<_> = copies.keys().copied().collect();
+        // Neighbours lie together in the leader's memory, and it has every worker's to place.
+        files.sort_unstable();
+        for page in files.chunks(INVENTORY_PAGE_FILES) {
+            let _ = session.send(Report::Gained(page.to_vec()));
         }
         let _ = session.send(Report::InventoryDone);
         self.outbox.redirect(session.clone());

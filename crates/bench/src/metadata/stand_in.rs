@@ -176,10 +176,10 @@ impl StandIn {
     }
 
     fn send_inventory(&self, outbox: &Outbox) {
-        let mut copies = self.copies.iter().copied().map(copy_of).peekable();
-        while copies.peek().is_some() {
-            let _ =
-                outbox.send(Report::Gained(copies.by_ref().take(INVENTORY_PAGE_FILES).collect()));
+        let mut copies: Vec<_> = self.copies.iter().copied().collect();
+        copies.sort_unstable();
+        for page in copies.chunks(INVENTORY_PAGE_FILES) {
+            let _ = outbox.send(Report::Gained(page.iter().copied().map(copy_of).collect()));
         }
         let _ = outbox.send(Report::InventoryDone);
     }

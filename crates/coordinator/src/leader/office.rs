@@ -9,10 +9,7 @@ use std::{collections::VecDeque, pin::Pin, time::Duration};
 use anyhow::Context;
 use futures::future::OptionFuture;
 use regrow_core::{Action, Batch, Command, Core, Epoch, Event, policy};
-use tokio::{
-    sync::mpsc,
-    time::{Instant, MissedTickBehavior},
-};
+use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     callers::{Callers, Inbox, Input},
@@ -106,13 +103,20 @@ pub(super) async fn hold(
     Ok(())
 }
 
+/// Timers fire only when the runtime gets a turn, which a busy core gives it once in 128 of its own.
+/// That can be seconds, so the clock is asked first.
+async fn until(moment: Instant) {
+    if Instant::now() < moment {
+        tokio::time::sleep_until(moment).await;
+    }
+}
+
 impl<'a> Office<'a> {
     async fn serve(
         &mut self,
         mut inputs: mpsc::Receiver<Input>,
     ) -> Result<std::convert::Infallible, Deposed> {
-        let mut ticks = tokio::time::interval(Core::TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut next_tick = Instant::now();
         let mut in_flight: Option<Commit<'a>> = None;
         let mut arrived = Vec::new();
         loop {
@@ -124,10 +128,10 @@ impl<'a> Office<'a> {
                     in_flight = None;
                     self.release(group?);
                 }
-                _ = ticks.tick() => {
+                () = until(next_tick) => {
                     self.tick(has_room)?;
-                    // Slow ticks would otherwise follow each other, with no input in between.
-                    ticks.reset();
+                    // From its end, so that slow ticks leave time for inputs in between.
+                    next_tick = Instant::now() + Core::TICK;
                 }
                 () = tokio::time::sleep_until(self.due), if is_lingering => {}
                 _ = inputs.recv_many(&mut arrived, INPUTS_PER_BATCH_MAX), if has_room => {

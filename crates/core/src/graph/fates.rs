@@ -5,7 +5,7 @@
 
 use super::{Graph, Stage};
 use crate::{
-    FileId, Naming, StageId,
+    FileId, Naming, TaskId,
     catalog::{Catalog, FATES_PER_RECORD, Fate, Fates, keys},
 };
 
@@ -48,13 +48,17 @@ impl Graph {
         }
     }
 
-    /// Deletes the records of a stage that is being collected.
-    pub(crate) fn delete_fates(&mut self, catalog: &mut Catalog, id: StageId) {
-        let stage = &self.stages[&id];
-        for (first, _) in stage.files().filter(|&(file, _)| file == first_in_record(file)) {
+    /// Forgets the last saved task of a stage that is being collected, and deletes its records.
+    /// Its files have no copies and no checkpoints left.
+    pub(crate) fn delete_task(&mut self, catalog: &mut Catalog, task: TaskId) {
+        let stage = self.stages.get_mut(&task.stage).expect("only resident stages are collected");
+        for output in (0..stage.plan.outputs).step_by(FATES_PER_RECORD as usize) {
+            let first = task.output(output);
             if self.unsaved_fates.remove(&first) || fates_from(stage, first).is_some() {
                 catalog.delete(keys::fates(first));
             }
         }
+        catalog.delete(keys::task(task));
+        stage.forget_tasks_from(task.index);
     }
 }

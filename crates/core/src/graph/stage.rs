@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::width::Spans;
 use crate::{
     ByteCount, Checkpoint, Content, ContentHash, FileId, Moment, Naming, SessionId, StageId,
+    TaskId,
     catalog::{StagePlan, StageStatus, TaskRecord},
 };
 
@@ -188,6 +189,18 @@ impl Stage {
         self.tasks_saved += 1;
         self.run_time_max = self.run_time_max.max(record.run_time);
         self.run_time_sum = self.run_time_sum.saturating_add(record.run_time);
+    }
+
+    pub(crate) fn last_saved_task(&self) -> Option<TaskId> {
+        let index = self.tasks.iter().rposition(Option::is_some)? as u32;
+        Some(TaskId { stage: self.id, index })
+    }
+
+    /// They still count in `tasks_saved`, which its job reports.
+    pub(super) fn forget_tasks_from(&mut self, index: u32) {
+        for task in self.tasks.drain(index as usize..).flatten() {
+            task.files.iter().for_each(|file| self.tally.count(file, -1));
+        }
     }
 
     pub(super) fn update<T>(&mut self, id: FileId, change: impl FnOnce(&mut File) -> T) -> T {

@@ -8,12 +8,14 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use super::Core;
 use crate::{
-    Command, FileId, Moment, ObjectId, StageId, TaskId,
+    Command, FileId, Moment, ObjectId, StageId,
     catalog::{Catalog, keys},
 };
 
 /// About how many files one batch collects at most.
 const FILES_PER_BATCH: u64 = 4096;
+/// Each step in freeing some of a stage's checkpoints searches all of it, so there are only so many.
+const STEPS_MAX: u64 = 256;
 /// How many resident stages each tick looks at.
 const STAGES_PER_TICK: usize = 512;
 /// How long a stage that could leave RAM stays there, in case it is asked for again.
@@ -85,34 +87,60 @@ impl Core {
             self.save_status(id);
         }
         let stage = &self.graph[id];
-        let visited = 1 + stage.tally.files;
         if !stage.is_needed() {
-            self.collect(id);
+            self.collect(id)
         } else if !stage.is_wholly_needed() && stage.tally.durable_not_named() > 0 {
-            for file in stage.files_where(|file| file.is_durable() && !stage.is_live(file)) {
-                self.release_checkpoint(file);
-            }
+            self.release_dead_checkpoints(id)
         } else {
-            return 1;
+            1
         }
-        visited
     }
 
-    fn collect(&mut self, id: StageId) {
-        for file in self.graph[id].files_where(|_| true) {
-            self.drop_all_copies(file);
-            self.release_checkpoint(file);
-            if file.output == 0 {
-                self.catalog.delete(keys::task(TaskId { stage: id, index: file.task }));
+    /// Takes a step towards that. Gives the number of files that it had to visit.
+    fn release_dead_checkpoints(&mut self, id: StageId) -> u64 {
+        let stage = &self.graph[id];
+        let (files, step) = (stage.tally.files, FILES_PER_BATCH.max(stage.tally.files / STEPS_MAX));
+        let dead = stage.files().filter(|(_, file)| file.is_durable() && !stage.is_live(file));
+        let dead: Vec<_> = dead.map(|(file, _)| file).take(step as usize).collect();
+        if dead.len() as u64 == step {
+            self.collector.review(id);
+        }
+        dead.into_iter().for_each(|file| self.release_checkpoint(file));
+        files
+    }
+
+    /// Collects a stage, or its last tasks if it is large. Nothing can ask for any of it again, so
+    /// a new leader may find it with tasks missing. Gives the number of files that it collected.
+    fn collect(&mut self, id: StageId) -> u64 {
+        let mut files = 1;
+        while let Some(task) = self.graph[id].last_saved_task() {
+            if files > FILES_PER_BATCH {
+                self.collector.review(id);
+                return files;
             }
+            for file in (0..self.graph[id].plan.outputs).map(|output| task.output(output)) {
+                self.drop_all_copies(file);
+                self.release_checkpoint(file);
+                files += 1;
+            }
+            self.graph.delete_task(&mut self.catalog, task);
         }
         if let Some(program) = &self.graph[id].plan.program {
             self.count_stages(program.recipe, -1);
         }
-        self.graph.delete_fates(&mut self.catalog, id);
         self.catalog.delete(keys::plan(id));
         self.catalog.delete(keys::status(id));
         self.graph.unload(id);
+        files
+    }
+
+    /// Frees the checkpoint of a file that has lost its path, if that was all that it was kept for.
+    /// The review would too, but only by a search of the whole stage for each page of a removal.
+    pub(super) fn on_removed(&mut self, file: FileId) {
+        if !self.graph[file.stage].is_wholly_needed() && !self.graph.is_live(file) {
+            self.release_checkpoint(file);
+        }
+        self.collector.review(file.stage);
     }
 
     fn release_checkpoint(&mut self, file: FileId) {

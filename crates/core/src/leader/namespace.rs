@@ -231,6 +231,6 @@ impl Core {
             self.fail_reads(file, &ErrorKind::NotFound.because(why));
         }
         self.on_unwanted(file);
-        self.collector.review(file.stage);
+        self.on_removed(file);
     }
 }

@@ -189,7 +189,9 @@ impl Core {
             return Err(not_found(format!("job {job} ended before its stage {name:?} did")));
         }
         let can_be_had = |file: &File| file.is_durable() || stage.status.has_lineage;
-        if !stage.files().all(|(_, file)| stage.is_live(file) && can_be_had(file)) {
+        let is_whole = stage.files().all(|(_, file)| stage.is_live(file) && can_be_had(file));
+        // One that is not needed may be partly collected.
+        if !is_whole || !stage.is_needed() {
             return Err(not_found(deleted));
         }
         Ok(EdgeSource::Stage { id, tasks: stage.plan.tasks, outputs: stage.plan.outputs })

@@ -87,6 +87,25 @@ fn a_removal_in_pages_takes_a_path_that_appears_behind_it() {
 }
 
 #[test]
+fn a_large_stage_is_collected_in_steps_that_a_new_leader_takes_over() {
+    let mut world = World::new(Config { is_thorough: false, ..Config::default() });
+    run(&mut world, vec![many_files("/many")]);
+    world.pass(SECOND * 120);
+    assert!(world.durable_objects() > 0);
+    let whole = world.catalog_records();
+    for _ in 0..(TASKS * OUTPUTS).div_ceil(Request::PAGE_ITEMS_MAX) {
+        let (token, limit) = (world.token(), Request::PAGE_ITEMS_MAX);
+        world.send(Request::RemovePrefix { token, prefix: "/many/".into(), limit });
+    }
+    world.pass_until(SECOND * 10, |world| world.catalog_records() < whole * 7 / 8);
+
+    world.lose_leader(SECOND);
+    let left = world.catalog_records();
+    assert!((whole / 8..whole).contains(&left), "{left} records of {whole} are left");
+    world.assert_all_is_collected();
+}
+
+#[test]
 fn metadata_stops_growing_while_each_job_replaces_the_files_of_the_last() {
     let mut world = World::new(Config::default());
     let mut records_after_rounds = |rounds: std::ops::Range<u32>| {
