@@ -18,12 +18,18 @@ use openraft::{
 };
 use parking_lot::Mutex;
 use regrow_core::ByteCount;
-use rocksdb::{DB, DBCompressionType, ReadOptions, WriteBatch, WriteOptions};
+use rocksdb::{
+    ColumnFamily, DB, DBCompressionType, DEFAULT_COLUMN_FAMILY_NAME, ReadOptions, WriteBatch,
+    WriteOptions,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{blocking, common_options, decode, encode};
 use crate::types::{Entry, LogId, Types, Vote};
 
+/// The column family of these two keys. Among the entries they would make tables overlap, and
+/// RocksDB would keep rewriting the log to sort it.
+const MARKS: &str = "marks";
 const VOTE_KEY: &[u8] = b"vote";
 const PURGED_KEY: &[u8] = b"purged";
 const QUEUED_CHANGES_MAX: usize = 1024;
@@ -66,9 +72,13 @@ impl Log {
     pub(super) fn open(dir: &Path) -> io::Result<Self> {
         let mut options = common_options();
         options.create_if_missing(true);
-        options.set_write_buffer_size(16 << 20);
+        options.create_missing_column_families(true);
+        options.set_write_buffer_size(8 << 20);
+        // Or a mark that is not flushed would keep every write-ahead file since.
+        options.set_max_total_wal_size(24 << 20);
         options.set_compression_type(DBCompressionType::None);
-        let database = DB::open(&options, dir).map_err(io::Error::other)?;
+        let families = [DEFAULT_COLUMN_FAMILY_NAME, MARKS].map(|name| (name, options.clone()));
+        let database = DB::open_cf_with_opts(&options, dir, families).map_err(io::Error::other)?;
         let memory = Mutex::new(Memory::load(&database)?);
         let shared = Arc::new(Shared { database, memory });
         let (changes, queue) = mpsc::channel(QUEUED_CHANGES_MAX);
@@ -149,7 +159,7 @@ impl Shared {
         let mut changes = Vec::new();
         while queue.blocking_recv_many(&mut changes, QUEUED_CHANGES_MAX) > 0 {
             let mut batch = WriteBatch::default();
-            changes.iter().for_each(|change| change.record(&mut batch));
+            changes.iter().for_each(|change| change.record(&mut batch, marks(&self.database)));
             if let Err(error) = self.database.write_opt(batch, &fsynced) {
                 tracing::error!(%error, "cannot write the log");
                 for change in changes {
@@ -173,7 +183,7 @@ impl Shared {
             }
             Change::Vote(_, done) | Change::TruncateFrom(_, done) => _ = done.send(()),
             Change::Purge(last) => {
-                // Frees the space now. If it fails, a compaction will do it later.
+                // Frees the space now. If it fails, the next purge will.
                 _ = self.database.delete_file_in_range(entry_key(0), entry_key(last.index()));
             }
         }
@@ -181,28 +191,26 @@ impl Shared {
 }
 
 impl Change {
-    fn record(&self, batch: &mut WriteBatch) {
+    fn record(&self, batch: &mut WriteBatch, marks: &ColumnFamily) {
         match self {
             Self::Append(entries, _) => {
                 for entry in entries {
                     batch.put(entry_key(entry.log_id.index()), encode(entry));
                 }
             }
-            Self::Vote(vote, _) => batch.put(VOTE_KEY, encode(vote)),
+            Self::Vote(vote, _) => batch.put_cf(marks, VOTE_KEY, encode(vote)),
             Self::TruncateFrom(index, _) => {
                 batch.delete_range(entry_key(*index), entry_key(u64::MAX));
             }
-            Self::Purge(last) => {
-                batch.put(PURGED_KEY, encode(last));
-                batch.delete_range(entry_key(0), entry_key(last.index() + 1));
-            }
+            // Nothing reads entries before this mark. They go a whole table at a time.
+            Self::Purge(last) => batch.put_cf(marks, PURGED_KEY, encode(last)),
         }
     }
 }
 
 impl Memory {
     fn load(database: &DB) -> io::Result<Self> {
-        let get = |key| database.get(key).map_err(io::Error::other);
+        let get = |key| database.get_cf(marks(database), key).map_err(io::Error::other);
         let vote = get(VOTE_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
         let purged: Option<LogId> = get(PURGED_KEY)?.map(|bytes| decode(&bytes)).transpose()?;
         let mut cursor = database.raw_iterator_opt(within(purged.next_index()..u64::MAX));
@@ -315,6 +323,10 @@ impl RaftLogStorage<Types> for Log {
         }
         self.enqueue(Change::Purge(last)).await
     }
+}
+
+fn marks(database: &DB) -> &ColumnFamily {
+    database.cf_handle(MARKS).expect("the log was opened with it")
 }
 
 fn entry_key(index: u64) -> [u8; 9] {

@@ -355,8 +355,12 @@ fn options(cache: ByteCount) -> Options {
     options.set_write_buffer_size(32 << 20);
     options.set_compression_type(DBCompressionType::Lz4);
     options.set_max_background_jobs(4);
-    // Most records are deleted soon after they are written, and scans must step over each one
-    // until a compaction drops it.
-    options.add_compact_on_deletion_collector_factory(10_000, 5_000, 0.5);
+    // The log's fsyncs wait while a table is synced or its space is freed, so both come in small
+    // amounts. Each flush spans all keys, and the level that it is merged into is rewritten whole.
+    options.set_target_file_size_base(8 << 20);
+    options.set_max_bytes_for_level_base(64 << 20);
+    // After a large removal, scans must step over each deleted key until a compaction drops it.
+    // The steady collection of old stages leaves far fewer, and is not worth one for each flush.
+    options.add_compact_on_deletion_collector_factory(128 << 10, 96 << 10, 0.0);
     options
 }
