@@ -297,3 +297,24 @@ fn pausing_leaves_no_trace_in_a_lease() {
         assert_eq!(fs::read_to_string(slot.path("out/0")).unwrap(), expected);
     }
 }
+
+#[test]
+fn the_clocks_stub_is_not_in_the_way_of_a_static_programs_heap() {
+    let mut slot = Slot::new();
+    slot.compile(
+        r#"
+        #include <stdio.h>
+        #include <string.h>
+        #include <time.h>
+        #include <unistd.h>
+        int main(void) {
+            char before[128];
+            struct timespec now;
+            memcpy(before, clock_gettime, sizeof before);
+            for (int i = 0; i < 300; i++) clock_gettime(CLOCK_REALTIME, &now);
+            printf("%d %d", !!memcmp(before, clock_gettime, sizeof before), sbrk(1 << 30) != (void *)-1);
+        }"#,
+    );
+    build(&slot.path("program"), "cc -w -static main.c -o main");
+    assert_eq!(slot.output(&slot.script("/program/main", pins())), "1 1");
+}

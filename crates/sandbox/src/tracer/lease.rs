@@ -6,7 +6,7 @@
 //! readings that traps would, and makes the real call when the lease is used up. At the next stop
 //! the tracer counts what was used. All of this follows from the task's own history.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use super::{
     Reply, Traced, Tracer,
@@ -21,11 +21,10 @@ use super::{
 const READINGS_BEFORE_STUB: u32 = 32;
 /// After this many in a row, a process gets no more until it reads the clock again.
 const UNUSED_LEASES_MAX: u32 = 32;
-/// How far above the call the stub may be. For the C library these are in the gap between the
-/// mappings and the stack, so that nothing else moves.
-const STUB_DISTANCES_BYTES: [u64; 3] = [32 << 20, 64 << 20, 96 << 20];
+/// Code below this is the program's own, with its heap after it. Libraries are above.
+const LIBRARIES_START: u64 = 0x7000_0000_0000;
 /// Leaves a stack that is at the very top four times its usual room.
-const STUB_ADDRESS_MAX: u64 = (1 << 47) - (32 << 20);
+const STUB_ADDRESSES: Range<u64> = 1 << 20..(1 << 47) - (32 << 20);
 const LOAD_NUMBER: [u8; JUMP_BYTES] = [0xb8, libc::SYS_clock_gettime as u8, 0, 0, 0];
 const STUB_BYTES: usize = 192;
 
@@ -162,20 +161,21 @@ impl Tracer<'_, '_> {
             return Ok(None);
         }
         let private_code = thread.mappings(|line| line.split(' ').nth(1) == Some("r-xp"))?;
-        if !private_code.iter().any(|&(start, end)| start < site && after <= end) {
+        let around = private_code.into_iter().find(|&(start, end)| start < site && after <= end);
+        let Some((start, _)) = around.filter(|&(start, _)| site - start < 1 << 30) else {
             return Ok(None);
-        }
-        let Some(stub) = self.map_stub(call, site)? else { return Ok(None) };
+        };
+        let Some(stub) = self.map_stub(call, places_for_stub(start))? else { return Ok(None) };
         let step = self.clock.step().as_nanos() as u64;
         thread.write(stub + PAGE_BYTES, &[0, 0, 0, step, real_call, after])?;
         thread.write_code(stub, &STUB)?;
-        code[1..][..JUMP_BYTES].copy_from_slice(&jump(0, (stub - site) as usize));
+        code[1..][..JUMP_BYTES].copy_from_slice(&jump(0, stub.wrapping_sub(site) as usize));
         thread.write_code(after - 8, &code)?;
         Ok(Some(stub + PAGE_BYTES))
     }
 
     /// Maps a page for code and one for data, and leaves the thread at the start of `call`.
-    fn map_stub(&mut self, call: &Call, site: u64) -> Traced<Option<u64>> {
+    fn map_stub(&mut self, call: &Call, places: [u64; 3]) -> Traced<Option<u64>> {
         let mut run = |number, arguments| -> Traced<i64> {
             let result = self.run_instead(call, number, arguments)?;
             self.back_to(call).map(|()| result)
@@ -184,8 +184,7 @@ impl Tracer<'_, '_> {
         let flags = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE) as u64;
         let [writable, runnable] =
             [libc::PROT_WRITE, libc::PROT_EXEC].map(|it| (it | libc::PROT_READ) as u64);
-        let places = STUB_DISTANCES_BYTES.map(|distance| (site & !(PAGE_BYTES - 1)) + distance);
-        for place in places.into_iter().filter(|&place| place < STUB_ADDRESS_MAX) {
+        for place in places.into_iter().filter(|place| STUB_ADDRESSES.contains(place)) {
             match run(libc::SYS_mmap, [place, 2 * PAGE_BYTES, writable, flags, u64::MAX, 0])? {
                 taken if taken == (-libc::EEXIST).into() => continue,
                 mapped if mapped as u64 != place => return Err(refused()),
@@ -197,5 +196,14 @@ impl Tracer<'_, '_> {
             };
         }
         Ok(None)
+    }
+}
+
+/// Within a jump of the code that starts at `start`, and in the way of nothing that grows: below a
+/// program, or above a library, where there is a gap between the mappings and the stack.
+fn places_for_stub(start: u64) -> [u64; 3] {
+    match start {
+        ..LIBRARIES_START => [1, 2, 32].map(|mib| start.saturating_sub(mib << 20)),
+        _ => [32, 64, 96].map(|mib| start + (mib << 20)),
     }
 }
