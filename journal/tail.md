@@ -22,3 +22,23 @@ process whose rate goes from half of the mean to one and a half times it and bac
 An episode takes about six minutes whatever the machine, since its jobs are in proportion to its slots. So 1,000 jobs
 are 16 episodes on 32 cores, or 63 on 8. They can be saved on many machines and merged. Jobs of one episode wait in
 the same queue and are far from independent, so the table gives a range for the ratio, by resampling whole episodes.
+
+## First figures
+Commit `399bdf3` on an 8-core VM, seeds 201 and 202: only 32 jobs, of which 12 were in the cluster at a loss.
+
+| | no fault | rack | rack and leader |
+|---|--:|--:|--:|
+| median job, s | 11.1 | 11.7 | 13.3 |
+| slowest job, s | 20.8 | 24.9 | 25.9 |
+| over no fault | | 1.20 | 1.25 |
+| the worst job over itself | | 1.54 | 1.72 |
+| tasks rebuilt | 2 | 79 | 134 |
+
+The traces of seed 201 say that the tail is a queue, and that the loss adds to it mostly by taking slots away. A job
+that finds the cluster free takes about 8 s, and the slowest took 21 s with no fault. After the kill, rebuilding took
+3 slot-seconds, all within about 3 s, where the missing slot cost over 30 by the end of the episode. Killing the
+leader too left about 12 more slot-seconds idle, which is under two seconds of the whole cluster. So a faster
+regrow shortens both tails, and may well *raise* this ratio, as there will be less queue to hide in.
+
+A third episode was thrown away. The clusters' folders, kept for their traces, had filled the VM's disk, and its run
+with no fault stood at the gate, with `regrow status` saying that the durable service's disk was full.

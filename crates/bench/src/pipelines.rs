@@ -18,7 +18,8 @@ use crate::{
 pub(crate) struct Arguments {
     #[command(flatten)]
     flags: Flags,
-    /// Make only these runs, after the no-store run on huge pages [default: all]
+    /// Make these runs, in this order, after the no-store run on huge pages. End with no-store to
+    /// see how far the machine's speed has drifted [default: the other three]
     #[arg(long, value_delimiter = ',', value_name = "RUN")]
     only: Vec<Run>,
 }
@@ -43,8 +44,13 @@ impl Run {
 }
 
 impl Arguments {
-    fn wants(&self, run: Run) -> bool {
-        self.only.is_empty() || self.only.contains(&run)
+    /// By default regrow's two runs change places with the seed, so that neither is always the later.
+    fn runs(&self) -> &[Run] {
+        match (&self.only[..], self.flags.seed % 2) {
+            ([], 0) => &[Run::SystemTmpfs, Run::Regrow, Run::RackLoss],
+            ([], _) => &[Run::SystemTmpfs, Run::RackLoss, Run::Regrow],
+            (only, _) => only,
+        }
     }
 }
 
@@ -57,24 +63,28 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let Setup { plan, reference, options, .. } = &setup;
     let mut results = Results::new(&plan.workload, Run::NoStore.title(), reference);
 
-    if arguments.wants(Run::SystemTmpfs) {
-        report::announce(Run::SystemTmpfs.title());
-        let run = no_store::run(plan, Medium::SystemTmpfs).await?;
-        results.add_no_store(Run::SystemTmpfs.title(), &run);
-    }
     let mut half_time = HalfTime::HalfOfTasksSaved;
-    if arguments.wants(Run::Regrow) {
-        report::announce(Run::Regrow.title());
-        let keep = flags.folder_to_keep("regrow");
-        let run = cluster::run(plan, options, Fault::None, keep).await?;
-        half_time = HalfTime::At(run.outcome.elapsed / 2);
-        results.add_cluster(Run::Regrow.title(), run);
-    }
-    if arguments.wants(Run::RackLoss) {
-        report::announce(Run::RackLoss.title());
-        let keep = flags.folder_to_keep("rack-loss");
-        let run = cluster::run(plan, options, Fault::LoseFullestRack(half_time), keep).await?;
-        results.add_cluster(Run::RackLoss.title(), run);
+    for &run in arguments.runs() {
+        report::announce(run.title());
+        match run {
+            Run::NoStore => {
+                results.add_no_store(run.title(), &no_store::run(plan, Medium::HugeTmpfs).await?)
+            }
+            Run::SystemTmpfs => {
+                results.add_no_store(run.title(), &no_store::run(plan, Medium::SystemTmpfs).await?)
+            }
+            Run::Regrow => {
+                let keep = flags.folder_to_keep("regrow");
+                let made = cluster::run(plan, options, Fault::None, keep).await?;
+                half_time = HalfTime::At(made.outcome.elapsed / 2);
+                results.add_cluster(run.title(), made);
+            }
+            Run::RackLoss => {
+                let (fault, keep) =
+                    (Fault::LoseFullestRack(half_time), flags.folder_to_keep("rack-loss"));
+                results.add_cluster(run.title(), cluster::run(plan, options, fault, keep).await?);
+            }
+        }
     }
     conclude(&results, flags.seed, slots)
 }

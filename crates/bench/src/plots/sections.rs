@@ -132,17 +132,20 @@ fn machines(runs: &[Value]) -> Vec<Panel> {
     let mut sizes: Vec<_> = runs.iter().filter_map(|run| run["workers"].as_u64()).collect();
     sizes.sort_unstable();
     sizes.dedup();
-    let rate = |workers: u64, bar| {
+    let row = |workers: u64, name: &str, bar| {
         let runs = runs.iter().filter(|run| run["workers"] == workers);
-        Row::new(&format!("{workers} workers"), figures(runs, "/jobs_per_hour"), bar)
+        Row::new(&format!("{name}, {workers} workers"), figures(runs, &format!("/{name}")), bar)
     };
-    let of_one = sizes.first().and_then(|&least| Some(rate(least, None)?.median() / least as f64));
-    let rates = sizes.iter().enumerate().map(|(place, &workers)| {
-        rate(workers, of_one.filter(|_| place > 0).map(|it| AtLeast(0.8 * it * workers as f64)))
-    });
+    let linear = |workers: u64| {
+        let least = *sizes.first().filter(|&&least| least < workers)?;
+        Some(row(least, "jobs_per_hour", None)?.median() * workers as f64 / least as f64)
+    };
+    let rate =
+        |&workers| row(workers, "jobs_per_hour", linear(workers).map(|it| AtLeast(0.8 * it)));
+    let over = |&workers| row(workers, "over_two_copies", (workers == 16).then_some(AtLeast(1.5)));
     vec![
-        panel("Jobs an hour, against 80% of linear", rates),
-        panel("With a rack lost", [named(runs, "over_two_copies", Some(AtLeast(1.5)))]),
+        panel("Jobs an hour, against 80% of linear", sizes.iter().map(rate)),
+        panel("With a rack lost", sizes.iter().map(over)),
     ]
 }
 

@@ -67,7 +67,10 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let Setup { plan, reference, options, .. } = &setup;
 
     let mut standings = Standings::new(&plan.workload, reference);
-    for &contender in Contender::value_variants() {
+    // The closest race is run back to back, and the seed says who goes first.
+    let mut contenders = Contender::value_variants().to_vec();
+    contenders.swap(0, (flags.seed % 2) as usize);
+    for contender in contenders {
         if arguments.only.is_empty() || arguments.only.contains(&contender) {
             crate::report::announce(contender.key());
             let plan = Plan { workload: contender.part_of(&plan.workload), ..plan.clone() };
