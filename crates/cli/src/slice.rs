@@ -9,8 +9,16 @@ use std::time::Duration;
 /// The shortest that the kernel grants.
 const SLICE: Duration = Duration::from_micros(100);
 
-/// Applies to this thread and to those that it starts. Only speed depends on it, so it cannot fail.
-pub(crate) fn shorten() {
+/// Which threads get the short slice.
+#[derive(PartialEq)]
+pub(crate) enum Scope {
+    ThisThread,
+    /// This one, and the threads and processes that it starts.
+    Descendants,
+}
+
+/// Only speed depends on it, so it cannot fail.
+pub(crate) fn shorten(scope: &Scope) {
     let size = size_of::<libc::sched_attr>();
     // SAFETY: zero is valid for each field, and the kernel touches no more than `size` bytes.
     unsafe {
@@ -20,6 +28,9 @@ pub(crate) fn shorten() {
             && wanted.sched_policy == libc::SCHED_OTHER as u32
         {
             wanted.sched_runtime = SLICE.as_nanos() as u64;
+            if *scope == Scope::ThisThread {
+                wanted.sched_flags |= libc::SCHED_FLAG_RESET_ON_FORK as u64;
+            }
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const wanted, 0);
         }
     }

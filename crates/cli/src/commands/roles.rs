@@ -17,6 +17,7 @@ use toml::{Table, Value};
 use tracing_subscriber::EnvFilter;
 
 use super::exit::BadUsage;
+use crate::slice::{self, Scope};
 
 /// The keys whose relative paths start at the folder of the file that holds them.
 const PATH_KEYS: [&str; 4] = ["dir", "token_file", "trace_file", "secret_key_file"];
@@ -127,7 +128,7 @@ impl Coordinator {
         let config = configure(self.node.config.as_deref(), &self)?;
         become_node();
         crate::allocator::use_mimalloc();
-        crate::slice::shorten();
+        slice::shorten(&Scope::Descendants);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let Err(error) = runtime.block_on(regrow_coordinator::run(config)) else { return Ok(()) };
         // Its log may be on the disk that has just filled up.
@@ -145,6 +146,8 @@ impl Worker {
     pub(crate) fn run(self) -> Result<()> {
         let config = configure(self.node.config.as_deref(), &self)?;
         become_node();
+        // This thread keeps the session with the leader. Tasks are better off with long slices.
+        slice::shorten(&Scope::ThisThread);
         regrow_worker::run(config)
     }
 }

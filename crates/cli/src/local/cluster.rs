@@ -272,7 +272,7 @@ impl Cluster {
         let mut command = Command::new(&self.binary);
         command.arg(node.role.to_string()).arg("--config").arg(config).current_dir("/");
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        let process = Process::spawn(&mut command)?;
+        let process = Process::spawn(&mut command, super::cores::of(&self.plan, node))?;
         self.folder.record_process(node, &process).inspect_err(|_| {
             // Unrecorded, it could never be stopped.
             let _ = process.signal(Signal::KILL);

@@ -56,7 +56,7 @@ impl Watchdog {
         let mut command = Command::new(binary);
         command.args(["down", "--when-stdin-ends", "--dir"]).arg(dir);
         command.stdin(end).stdout(Stdio::null()).stderr(Stdio::null());
-        let process = Process::spawn(&mut command)
+        let process = Process::spawn(&mut command, None)
             .with_context(|| format!("cannot run {}", binary.display()))?;
         Ok(Self { process, lifeline: Some(lifeline) })
     }

@@ -27,6 +27,7 @@
 //! ```
 
 mod cluster;
+mod cores;
 mod folder;
 mod guard;
 mod node_config;

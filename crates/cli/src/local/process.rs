@@ -17,6 +17,7 @@ use rustix::{
     process::{
         Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
     },
+    thread::{CpuSet, sched_setaffinity},
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,14 +52,15 @@ impl Stat {
 
 impl Process {
     /// Starts a process that shares no session, terminal or stray descriptor with the caller.
-    pub(super) fn spawn(command: &mut Command) -> io::Result<Self> {
-        let detach = || {
+    pub(super) fn spawn(command: &mut Command, cores: Option<CpuSet>) -> io::Result<Self> {
+        let detach = move || {
             rustix::process::setsid()?;
+            cores.iter().try_for_each(|cores| sched_setaffinity(None, cores))?;
             // SAFETY: only sets a flag on descriptors. A kernel that lacks the call leaves them.
             unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
             Ok(())
         };
-        // SAFETY: `detach` makes two system calls, and neither allocates nor takes a lock.
+        // SAFETY: `detach` only makes system calls, and neither allocates nor takes a lock.
         let pid = unsafe { command.pre_exec(detach) }.spawn()?.id();
         let stat = Stat::of(pid).ok_or_else(|| io::Error::other("it is not in /proc"))?;
         Ok(Self { pid, start_ticks: stat.start_ticks, boot: regrow_proto::host_id() })
@@ -128,7 +130,7 @@ mod tests {
 
     #[test]
     fn a_record_of_an_earlier_process_with_the_same_pid_signals_nothing() {
-        let process = Process::spawn(Command::new("sleep").arg("60")).unwrap();
+        let process = Process::spawn(Command::new("sleep").arg("60"), None).unwrap();
         let earlier = Process { start_ticks: process.start_ticks - 1, ..process.clone() };
         let earlier_boot = Process { boot: "another".to_owned(), ..process.clone() };
         for stale in [earlier, earlier_boot] {
