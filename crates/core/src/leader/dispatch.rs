@@ -29,7 +29,7 @@ const CROWDED: f64 = 0.3;
 pub(super) const CROWDED_HOME: f64 = 0.7;
 const GAIN_TO_LEAVE_HOME: f64 = 0.15;
 /// A run leaves its job's rack if it finds no worker there that it would fill less than this.
-const CROWDED_RACK: f64 = 0.6;
+const CROWDED_RACK: f64 = 0.7;
 /// A run's successors stay on its worker, and may be far larger. So each counts for this share of memory more
 /// when workers are compared. Those of one job grow all at once.
 const GROWTH: f64 = 0.05;
