@@ -28,3 +28,26 @@ of a shuffle.
 `Chunks::next_into` (its own memory). A callback sink, the first idea, remains as `fetch`, but it could
 not offer the second way, nor let an async consumer slow the read down. At 0.3 s for each GB, the
 receiving side of 2 GB/s costs about 0.6 of a core in 32.
+
+## Half of a transfer was the congestion control
+In a profile of the main job, `recvfrom` and `sendfile` took five times as long as the copy between them. The rest
+was under `tcp_write_xmit` and soft interrupts. These hosts default to BBR, which paces packets with a timer, and in
+a VM every timer is an exit. Share of an 8-core VM over 14 s of `pipelines`, %, a run in each row:
+
+| | receiving | writing what was buffered | `sendfile` | in all |
+|---|---|---|---|---|
+| BBR | 1.20 | 0.23 | 0.71 | 2.14 |
+| BBR | 1.09 | 0.20 | 0.65 | 1.94 |
+| **Reno** | 0.84 | 0.19 | 0.33 | 1.36 |
+| Reno, waking only for 1 MiB (`SO_RCVLOWAT`) | 0.61 | 0.16 | 0.37 | 1.14 |
+| Reno, everything through the buffer | 0.45 | 0.29 | 0.39 | 1.13 |
+
+The three with Reno differ mostly in the time to clear new huge pages (0.34, 0.15 and 0.11), which a wake-up cannot
+change, so we took neither variation. A worker now asks for CUBIC, or Reno where that needs root, if and only if the
+host's default is BBR. The price is BBR's short queues on a full link, which we have not measured.
+
+Not built, because the same profile bounds what they could gain:
+- One request for all of a task's files from one holder. Requests, replies and `open` together are under 0.2%, and a
+  reducer has about one file on each holder anyway.
+- Receiving into recycled pages. Clearing is 0.2 to 0.4%, and only a copy that no client can have mapped could be reused.
+- `MSG_ZEROCOPY`. `sendfile` already copies nothing.

@@ -63,6 +63,41 @@ The profile of the data threads is the kernel's copy out of the socket, then wak
 hashing. A remote input costs about five times what all the rest of a task does, so placement matters more than
 anything left to tune here, and many small files cost little more than one large one.
 
+## Digesting an output
+Profiles of the main job put hashing first among a worker's own costs, at about 1% of the machine, and mapping
+and unmapping the outputs for it at another 0.45%.
+
+**The hash.** We guessed that `twox_hash` was not using vectors. It does choose AVX2 at run time, but has no AVX-512
+and does not prefetch. The C library has both, but its crate builds it for one instruction set. So the loop for long
+inputs is our own (`core/model/xxh3.rs`), and a test holds it to the crate's digests at every length that matters.
+GB/s on one core, over 256 KiB chunks; medians of five, from a throwaway harness:
+
+| | AMD, one chunk | AMD, 10 MiB | AMD, 1 GiB | Intel (busy), 1 GiB |
+|---|---|---|---|---|
+| only adding up the words | 150 | 79 | 35 | 9.7 |
+| `twox_hash` | 39 | 37 | 27 | 6.1 |
+| AVX-512, step by step as specified | 41 | 40 | 30 | 6.3 |
+| the same, four chunks interleaved, prefetching | 107 | 78 | 32 | 9.7 |
+| AVX-512 with two sums | 131 | 74 | 32 | 7.5 |
+| **the same, prefetching 4 KiB ahead** | 115 | 80 | 34 | 9.4 |
+
+Wider vectors alone gained nothing. Interleaving chunks did, but keeping the products and the words in separate sums
+gains as much and needs only one chunk. It now runs at the speed of memory, so all that is left is not to read the
+bytes again, and we found no safe way to hash them while the task can still change them.
+
+**Reaching the bytes.** Share of an 8-core AMD VM over 14 s of `pipelines`, %, one run each:
+
+| | hashing | mapping, unmapping | `pread` | in all |
+|---|---|---|---|---|
+| `twox_hash`, all mapped | 1.11 | 0.43 | - | 1.54 |
+| the new hash, all mapped | 0.80 | 0.44 | - | 1.24 |
+| all read through one buffer | 0.33 | - | 0.92 | 1.25 |
+| **huge pages mapped, the rest read** | 0.67 | under 0.08 each | 0.23 | about 1.0 |
+
+The cost of a mapping was its small pages, which are a file's tail and most of a shuffle. A file of 32 MiB or more is
+also split among idle cores, if the kernel's count of running threads shows any ([io.md](io.md)). Hashing on the
+slot's own thread, while the last bytes are in its cache, made no difference that the profile could show.
+
 ## Staying within the limit
 The obvious limit is the tmpfs's own `size=`. But a task that meets it gets `ENOSPC`, and what it does next
 would depend on what else the worker held, which no rebuild can repeat. So the tmpfs is 16 GiB larger than the
