@@ -18,7 +18,7 @@ use regrow_core::{
 use crate::{
     Client,
     client::{LONG_POLL, Retry, unexpected},
-    data::{Chunks, Read, Verifier},
+    data::{Chunks, Read},
 };
 
 /// How long the leader is asked to look for another copy before those that failed get another try.
@@ -126,8 +126,7 @@ impl File {
         let mut mapping: Option<Bytes> = None;
         let mut copy = Vec::new();
         while let Some(within) = reader.advance().await? {
-            if let Feed::Mapping(verifier) = &reader.feed
-                && let bytes = verifier.bytes()
+            if let Feed::Mapping(bytes, _) = &reader.feed
                 && copy.is_empty()
                 && mapping.get_or_insert_with(|| bytes.clone()).as_ptr() == bytes.as_ptr()
             {
@@ -177,7 +176,7 @@ pub struct Reader {
 /// Where a reader's next chunk comes from.
 enum Feed {
     None,
-    Mapping(Verifier),
+    Mapping(Bytes, Arc<ChunkDigests>),
     Peer(Chunks, Route),
 }
 
@@ -194,7 +193,7 @@ impl Feed {
     fn bytes(&self) -> &[u8] {
         match self {
             Self::None => &[],
-            Self::Mapping(verifier) => verifier.bytes(),
+            Self::Mapping(bytes, _) => bytes,
             Self::Peer(chunks, _) => chunks.buffer(),
         }
     }
@@ -215,7 +214,7 @@ impl Reader {
     pub fn into_stream(self) -> BoxStream<'static, Result<Bytes>> {
         let step = |mut reader: Self| async move {
             let piece = reader.advance().await?.map(|within| match &reader.feed {
-                Feed::Mapping(verifier) => verifier.bytes().slice(within),
+                Feed::Mapping(bytes, _) => bytes.slice(within),
                 feed => Bytes::copy_from_slice(&feed.bytes()[within]),
             });
             Ok(piece.map(|piece| (piece, reader)))
@@ -234,10 +233,10 @@ impl Reader {
         let feed_offset = loop {
             match &mut self.feed {
                 Feed::None => self.feed = self.find_feed().await?,
-                Feed::Mapping(verifier) => {
+                Feed::Mapping(bytes, digests) => {
                     // Hashing a large mapping never waits, so it would starve other tasks.
                     tokio::task::coop::consume_budget().await;
-                    if verifier.verifies(index) {
+                    if digests.verifies(index, &bytes[start as usize..end as usize]) {
                         break 0;
                     }
                     // The holder is asked over TCP next, and is blamed if that is wrong too.
@@ -267,7 +266,7 @@ impl Reader {
             let (route, digests) = {
                 let known = self.file.0.known.lock();
                 if let (Some(mapping), Some(digests)) = (&known.mapping, &known.digests) {
-                    return Ok(self.feed_from(mapping.clone(), digests.clone()));
+                    return Ok(Feed::Mapping(mapping.clone(), digests.clone()));
                 }
                 (known.routes.front().cloned(), known.digests.clone())
             };
@@ -281,10 +280,6 @@ impl Reader {
         }
     }
 
-    fn feed_from(&self, mapping: Bytes, digests: Arc<ChunkDigests>) -> Feed {
-        Feed::Mapping(Verifier::new(mapping, digests, ChunkDigests::covering(&self.wanted)))
-    }
-
     async fn start(&self, route: &Route, digests: Option<Arc<ChunkDigests>>) -> Result<Feed> {
         let Shared { client, file, known, .. } = &*self.file.0;
         let checkpoint = match route.way {
@@ -293,7 +288,7 @@ impl Reader {
                 let mut known = known.lock();
                 known.routes.retain(|other| other != route);
                 (known.mapping, known.digests) = (Some(mapping.clone()), Some(digests.clone()));
-                return Ok(self.feed_from(mapping, digests));
+                return Ok(Feed::Mapping(mapping, digests));
             }
             Way::Holder => None,
             Way::Relay(checkpoint) => Some(checkpoint),

@@ -7,10 +7,7 @@ mod chunks;
 mod connection;
 mod mapping;
 mod upload;
-mod verifier;
 
 pub use chunks::{Chunk, Chunks, Offer, Read};
 pub use connection::Connections;
 pub use upload::Upload;
-pub(crate) use verifier::Verifier;
-pub use verifier::idle_cores;

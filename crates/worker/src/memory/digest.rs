@@ -1,9 +1,8 @@
 //! Digests a file that a task wrote, at the least cost (journal/memory-tier.md).
 
-use std::{fs::File, io, os::unix::fs::FileExt, thread};
+use std::{fs::File, io, os::unix::fs::FileExt, sync::LazyLock, thread};
 
 use memmap2::MmapOptions;
-use regrow_client::data::idle_cores;
 use regrow_core::{ByteCount, CHUNK_SIZE, ChunkDigests, Digest};
 
 use super::HUGE_PAGE_SIZE;
@@ -37,7 +36,7 @@ pub(super) fn of(file: &File) -> io::Result<ChunkDigests> {
 fn on_idle_cores(bytes: &[u8]) -> io::Result<Vec<Digest>> {
     let threads = match (bytes.len() / BYTES_A_THREAD_MIN).min(THREADS_MAX) {
         0 | 1 => 1,
-        worthwhile => worthwhile.min(1 + idle_cores()),
+        worthwhile => worthwhile.min(1 + idle_cores().unwrap_or(0)),
     };
     on_threads(bytes, threads)
 }
@@ -55,6 +54,15 @@ fn on_threads(bytes: &[u8], threads: usize) -> io::Result<Vec<Digest>> {
         }
         Ok(chunks)
     })
+}
+
+/// At this instant, by the kernel's count of the threads that want a core.
+fn idle_cores() -> Option<usize> {
+    static CORES: LazyLock<usize> =
+        LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
+    let load = std::fs::read_to_string("/proc/loadavg").ok()?;
+    let (running, _) = load.split(' ').nth(3)?.split_once('/')?;
+    CORES.checked_sub(running.parse().ok()?)
 }
 
 #[cfg(test)]
