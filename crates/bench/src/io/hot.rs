@@ -30,7 +30,7 @@ pub(super) struct Hot {
 pub(super) async fn measure(workers: u32, size: usize, rounds: u32) -> Result<Hot> {
     let memory = ByteCount(4 * size as u64).max(ByteCount::mib(64));
     let store =
-        Store::with(&Options { slots: 1, memory, ..Options::with_workers(workers) }, 1).await?;
+        Store::with(&Options { slots: 1, memory, ..Options::with_workers(workers) }, 0).await?;
     let mut measured = Vec::new();
     for label in 0..=rounds {
         measured.push(round(&store, label, size).await?);
@@ -47,7 +47,7 @@ pub(super) async fn measure(workers: u32, size: usize, rounds: u32) -> Result<Ho
 }
 
 async fn round(store: &Store, label: u32, size: usize) -> Result<Hot> {
-    let (client, workers) = (&store.clients[0], store.cluster.role(Role::Worker));
+    let (client, workers) = (&store.client, store.cluster.role(Role::Worker));
     store::write(client, &store.program, label..label + 1, size).await?;
     let holders = client.stat(&store::path_of(label)?).await?.holders;
     let first_holder = workers.iter().position(|worker| holders.contains(&worker.name));

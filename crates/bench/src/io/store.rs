@@ -9,6 +9,10 @@ use anyhow::{Result, ensure};
 use regrow::local::{Guard, Options};
 use regrow_client::{Client, JobError, Program, RunOptions};
 use regrow_core::{ByteCount, FilePath, Recipe, RecipeRef};
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::oneshot,
+};
 
 use super::{Rates, Round, Step, pattern::Check};
 use crate::{
@@ -23,11 +27,28 @@ const EMPTYING_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Dropping it takes the cluster down, and then removes its folder.
 pub(super) struct Store {
-    /// Each has connections of its own.
-    pub(super) clients: Vec<Client>,
+    /// For all that is not a step of a round.
+    pub(super) client: Client,
+    callers: Vec<Caller>,
     pub(super) program: Recipe,
     pub(super) cluster: Guard,
     _scratch: Scratch,
+}
+
+/// A client with connections and a thread of its own, as if it were a process.
+struct Caller {
+    client: Client,
+    thread: Handle,
+    _stop: oneshot::Sender<()>,
+}
+
+impl Caller {
+    fn start(client: Client) -> Result<Self> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (thread, (_stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        std::thread::spawn(move || runtime.block_on(stopped));
+        Ok(Self { client, thread, _stop })
+    }
 }
 
 impl Store {
@@ -41,11 +62,13 @@ impl Store {
         let scratch = Scratch::new_in(&std::env::temp_dir())?;
         let binary = machine::program_beside_this_one("regrow")?;
         let cluster = Guard::up(&binary, &scratch.path().join("cluster"), options)?;
-        let client = |_| Ok(Client::new(cluster.coordinators(), cluster.token()?));
-        let clients: Vec<_> = (0..clients).map(client).collect::<Result<_>>()?;
+        let token = cluster.token()?;
+        let connect = || Client::new(cluster.coordinators(), token.clone());
+        let callers = (0..clients).map(|_| Caller::start(connect())).collect::<Result<_>>()?;
+        let client = connect();
         let program = machine::program_beside_this_one("regrow-pattern")?;
-        let program = clients[0].upload_program(&Program::new([program.to_string_lossy()])).await?;
-        Ok(Self { clients, program, cluster, _scratch: scratch })
+        let program = client.upload_program(&Program::new([program.to_string_lossy()])).await?;
+        Ok(Self { client, callers, program, cluster, _scratch: scratch })
     }
 
     pub(super) async fn round(&self, round: Round) -> Result<Rates> {
@@ -54,8 +77,8 @@ impl Store {
         for steps in [&first[..], &[Step::WriteOneByOne, Step::LocalReadWhole]] {
             for &step in steps {
                 let rate = round.race(|number| {
-                    let (client, program) = (&self.clients[number as usize], self.program.clone());
-                    tokio::spawn(take(step, client.clone(), program, round, number))
+                    let Caller { client, thread, .. } = &self.callers[number as usize];
+                    thread.spawn(take(step, client.clone(), self.program.clone(), round, number))
                 });
                 rates.insert(step, rate.await?);
             }
@@ -66,7 +89,7 @@ impl Store {
 
     /// Returns once the memory is free, so that freeing it slows no later step.
     pub(super) async fn remove_all(&self) -> Result<()> {
-        self.clients[0].remove_prefix(FOLDER).await?;
+        self.client.remove_prefix(FOLDER).await?;
         let mounts = Mount::all_of(&self.cluster)?;
         // The program stays, and is smaller than any file.
         let is_empty = async || Ok(mounts.iter().all(|it| it.used() < Some(ByteCount::mib(2))));
