@@ -32,8 +32,9 @@ for life, so theirs are drawn at random from outside the kernel's ephemeral rang
 connection cannot take one while its node is down. Between choosing a port and its node binding it,
 the launcher holds an abstract Unix socket named after the port. That has the port's own scope, the
 network namespace, and vanishes with its holder, which a lock file does not. The end-to-end tests start
-up to 32 clusters at once. What is left: a stopped cluster's port is not reserved, and `up` then fails
-with the node's log.
+up to 32 clusters at once. At first the claim ended once the node was up, and one test met another's coordinator on
+the port of one that it had killed. It now lasts for as long as a process has the cluster open. What is left: the port
+of a node that is down, in a cluster that nobody has open, is not reserved, and `up` then fails with the node's log.
 
 ## Not outliving a test
 `PR_SET_PDEATHSIG` looks made for this, and was not used: it fires when the *thread* that started the

@@ -36,6 +36,8 @@ pub struct Cluster {
     binary: PathBuf,
     pub(super) folder: Folder,
     plan: Arc<Plan>,
+    /// Keeps other clusters off the ports of nodes that are down.
+    _ports: Arc<Ports>,
 }
 
 impl Cluster {
@@ -54,7 +56,7 @@ impl Cluster {
             File::create(folder.creating()).context("cannot write to the cluster's folder")?;
             folder::write_toml(&folder.plan(), &plan)?;
         }
-        let cluster = Self::open(binary, dir)?;
+        let cluster = Self::open_with(binary, dir, ports)?;
         cluster.bring_up().inspect_err(|_| {
             if is_new {
                 cluster.forget();
@@ -70,10 +72,15 @@ impl Cluster {
 
     /// The cluster in `dir`, as it is. Nodes that are started through it run `binary`.
     pub fn open(binary: &Path, dir: &Path) -> Result<Self> {
+        Self::open_with(binary, dir, Ports::default())
+    }
+
+    fn open_with(binary: &Path, dir: &Path, mut ports: Ports) -> Result<Self> {
         ensure!(Self::exists(dir), "there is no cluster in {}; check --dir", dir.display());
         let folder = Folder::at(dir)?;
-        let plan = Arc::new(folder::read_toml(&folder.plan())?);
-        Ok(Self { binary: std::path::absolute(binary)?, folder, plan })
+        let plan: Arc<Plan> = Arc::new(folder::read_toml(&folder.plan())?);
+        ports.claim_all(&plan.nodes);
+        Ok(Self { binary: std::path::absolute(binary)?, folder, plan, _ports: Arc::new(ports) })
     }
 
     /// Starts whichever nodes are not running, and returns once the cluster serves and every node

@@ -13,19 +13,28 @@ use std::{
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
 
+use super::plan::Node;
+
 const CANDIDATES: RangeInclusive<u16> = 10_000..=u16::MAX;
 
 /// Ports that no other launcher will choose while this lives.
 ///
-/// A port is unbound from when it is found free until its node has started. For that time it is
+/// A port is unbound until its node has started, and whenever that is down. So it is
 /// claimed by the name of an abstract socket, which has the same scope as the port (the network
 /// namespace) and needs no cleaning up.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct Ports {
     claims: Vec<UnixDatagram>,
 }
 
 impl Ports {
+    /// Claims the ports of an existing cluster, but for those that someone else is holding for it.
+    pub(super) fn claim_all(&mut self, nodes: &[Node]) {
+        let port = |node: &Node| node.address.rsplit_once(':')?.1.parse().ok();
+        self.claims
+            .extend(nodes.iter().filter_map(port).filter(|&port| port != 0).filter_map(claim));
+    }
+
     /// A free port, if possible outside the range that the kernel hands to outgoing connections:
     /// one of those could take the port while its node is down.
     pub(super) fn reserve(&mut self) -> Result<u16> {
@@ -33,7 +42,9 @@ impl Ports {
         let mut candidates: Vec<u16> = CANDIDATES.collect();
         candidates.shuffle(&mut rand::rng());
         candidates.sort_by_key(|port| ephemeral.contains(port));
-        let found = candidates.into_iter().find_map(|port| Some((port, claim(port)?)));
+        let found = candidates
+            .into_iter()
+            .find_map(|port| Some((port, claim(port).filter(|_| is_free(port))?)));
         let (port, claim) = found.context("no port on 127.0.0.1 is free; is loopback up?")?;
         self.claims.push(claim);
         Ok(port)
@@ -42,9 +53,11 @@ impl Ports {
 
 fn claim(port: u16) -> Option<UnixDatagram> {
     let name = SocketAddr::from_abstract_name(format!("regrow-port-{port}")).ok()?;
-    let claim = UnixDatagram::bind_addr(&name).ok()?;
-    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-    Some(claim)
+    UnixDatagram::bind_addr(&name).ok()
+}
+
+fn is_free(port: u16) -> bool {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
 }
 
 fn ephemeral_range() -> Option<RangeInclusive<u16>> {
@@ -61,5 +74,14 @@ mod tests {
     fn a_reserved_port_cannot_be_claimed_by_another_launcher() {
         let mut ports = Ports::default();
         assert!(claim(ports.reserve().unwrap()).is_none());
+    }
+
+    #[test]
+    fn nor_can_the_port_of_a_node_that_is_down_while_its_cluster_is_open() {
+        let port = Ports::default().reserve().unwrap();
+        let (name, rack, address) = (String::new(), String::new(), format!("127.0.0.1:{port}"));
+        let mut ports = Ports::default();
+        ports.claim_all(&[Node { name, role: crate::local::Role::Durable, rack, address }]);
+        assert!(claim(port).is_none());
     }
 }
