@@ -91,7 +91,7 @@ gave 1.50); with racks and the old guess, it made 3.45 into 1.17 with no failure
 
 **Wrong guesses.** Protecting each job's next cut but one, tried first, made things worse (1.75 against 1.34). Racks, tried
 before the guess was fixed, gave 3.5 with no failure at all, since they crowd workers. They still can: filling a rack's workers
-to 90% before leaving it gave 1.85 on seed 3, against 1.23 at 70% and 1.24 at the shipped 60%.
+to 90% before leaving it gave 1.85 on seed 3, against 1.23 at 70% and 1.24 at 60%. We now ship 70% ([lanes.md](lanes.md)).
 
 ## What was tried before that
 The tuning was done on one-task chains with ample memory, four to six hours with one rush, since those take seconds.
