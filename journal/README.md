@@ -10,6 +10,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [baseline.md](baseline.md): that number, commit by commit.
 - [main-job-speed.md](main-job-speed.md): where its time goes, and what has been done about that.
 - [lanes.md](lanes.md): keeping a chain of tasks in one slot, and the model that it was tuned on.
+- [background-cost.md](background-cost.md): what coordinators and checkpoints take from the jobs beside them.
 - [rivals.md](rivals.md): memory copies, write-through and Ray, and how each was made fast.
 - [tail.md](tail.md): the slowest jobs when a rack is killed at the peak.
 

@@ -4,6 +4,8 @@ Figures come from a throwaway load program against the bundled service over loop
 VM that was busy with other work (load average 13 to 25). CPU is user plus system time of the whole
 process, for each GB of file bytes. Files are 10 MiB unless said otherwise.
 
+Since then zstd has replaced LZ4, and the writer uses `sendfile`: [background-cost.md](background-cost.md).
+
 ## The problem
 A checkpoint can outlive its file's lineage, and is then the only way to those bytes. It has to be
 right when it is recorded, readable by range, and cheap: in the main benchmark 300 MB/s of

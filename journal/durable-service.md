@@ -2,6 +2,8 @@
 
 Measured as in [checkpoint-format.md](checkpoint-format.md): loopback, ext4, a busy 32-core VM.
 
+Its CPU has since been cut by two fifths: [background-cost.md](background-cost.md).
+
 ## The problem
 Every benchmark's ratios rest on this service's rate, every power-cut test on its syncs, and its
 CPU comes out of the jobs'. s3s's own file backend never syncs, so it could not be used.

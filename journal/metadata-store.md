@@ -57,7 +57,7 @@ function of ours above 1%. Idle, the three together use about 1.5% of a core.
 In the pipelines benchmark (24 jobs, 32 workers, about 300 tasks a second on average, every core busy),
 the leader took 0.2 of a core and each follower 0.09: 1.2% of the machine, of which the core's thread
 was a seventh. We had thought of spacing commits out to save CPU, and did not, since that is all there
-is to win.
+is to win. On fewer cores it is more, and later we did ([background-cost.md](background-cost.md)).
 
 ## A slow disk must not cause an election
 Heartbeats have their own connections, and appending to the log only puts entries in memory for the
