@@ -3,22 +3,18 @@
 use std::{
     fs::{self, File, Permissions},
     io,
-    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::Path,
     sync::Arc,
 };
 
-use bytes::Bytes;
-use memmap2::MmapOptions;
-use regrow_core::{ByteCount, ChunkDigests};
+use regrow_core::ChunkDigests;
 use rustix::fs::FallocateFlags;
 
 use super::{Entry, Tmpfs, allocated};
 
 /// Every copy has this mode, so that a task cannot tell a fetched input from one made here.
 const COPY_MODE: u32 = 0o444;
-/// A smaller file is cheaper to read than to map.
-const MAPPED_SIZE_MIN: ByteCount = ByteCount::kib(64);
 
 /// A whole file whose bytes have these digests. Its memory is freed when its last user is done.
 pub(crate) struct FileCopy {
@@ -36,18 +32,6 @@ impl FileCopy {
     pub(crate) fn link(&self, path: &Path) -> io::Result<()> {
         fs::hard_link(self.entry.path(), path)
     }
-}
-
-/// All of a file that nothing will write or truncate again. Mapping its pages in one go, and not
-/// fault by fault, is what makes this cheaper than reading (journal/memory-tier.md).
-fn whole(file: &File) -> io::Result<Bytes> {
-    let size = file.metadata()?.size();
-    if size < MAPPED_SIZE_MIN.0 {
-        let mut bytes = vec![0; size as usize];
-        return file.read_exact_at(&mut bytes, 0).map(|()| bytes.into());
-    }
-    // SAFETY: the file does not change.
-    unsafe { MmapOptions::new().populate().map(file) }.map(Bytes::from_owner)
 }
 
 /// A file that is still being written or checked. Dropping it leaves nothing.
