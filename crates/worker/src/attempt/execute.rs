@@ -17,11 +17,7 @@ use super::{
     watch::{Claim, Watch},
     workspace::{Outputs, Workspace},
 };
-use crate::{
-    fetch::Needs,
-    memory::{Draft, FileCopy},
-    worker::Worker,
-};
+use crate::{fetch::Needs, memory::FileCopy, worker::Worker};
 
 /// What a slot keeps from one task to the next. It is made when the slot is first used.
 pub(super) struct Slot {
@@ -110,7 +106,7 @@ impl Ready {
     fn digest(&mut self, outputs: Outputs) -> Result<Vec<Arc<FileCopy>>, Outcome> {
         self.watch().admit(&outputs)?;
         let hashing = Instant::now();
-        let copies = digest(outputs).map_err(aborted)?;
+        let copies = FileCopy::adopt_all(outputs.files).map_err(aborted)?;
         self.timings.hashing = hashing.elapsed();
         Ok(copies)
     }
@@ -234,13 +230,4 @@ fn surviving_panics<T>(step: impl FnOnce() -> Result<T, Outcome>) -> Result<T, O
 
 fn contents(copies: &[Arc<FileCopy>]) -> Vec<Content> {
     copies.iter().map(|copy| copy.digests.content()).collect()
-}
-
-fn digest(outputs: Outputs) -> std::io::Result<Vec<Arc<FileCopy>>> {
-    let seal = |entry| {
-        let draft = Draft::adopt(entry)?;
-        let digests = draft.digest()?;
-        draft.seal(Arc::new(digests))
-    };
-    outputs.files.into_iter().map(seal).collect()
 }

@@ -1,8 +1,8 @@
-//! Digests a file that a task wrote, at the least cost (journal/memory-tier.md).
+//! Digests the files that a task wrote, at the least cost (journal/memory-tier.md).
 
 use std::{fs::File, io, os::unix::fs::FileExt, sync::LazyLock, thread};
 
-use memmap2::MmapOptions;
+use memmap2::{Mmap, MmapOptions};
 use regrow_core::{ByteCount, CHUNK_SIZE, ChunkDigests, Digest};
 
 use super::HUGE_PAGE_SIZE;
@@ -12,47 +12,57 @@ const BYTES_A_THREAD_MIN: usize = 16 << 20;
 /// A few cores take all of a machine's memory bandwidth.
 const THREADS_MAX: usize = 8;
 
-/// Nothing may write or truncate `file` any more. Its whole huge pages are cheapest to map, and the
-/// small pages after them to read.
-pub(super) fn of(file: &File) -> io::Result<ChunkDigests> {
-    let size = file.metadata()?.len();
-    let huge_part = size - size % HUGE_PAGE_SIZE;
-    let mut chunks = match huge_part as usize {
-        0 => Vec::new(),
-        // SAFETY: the file does not change.
-        length => on_idle_cores(&unsafe { MmapOptions::new().len(length).populate().map(file) }?)?,
+/// Nothing may write or truncate `files` any more. The whole huge pages of each are cheapest to map,
+/// and the small pages after them to read.
+pub(super) fn of_each(files: &[&File]) -> io::Result<Vec<ChunkDigests>> {
+    let huge_parts: Vec<_> = files.iter().map(|file| huge_part(file)).collect::<io::Result<_>>()?;
+    let mapped: Vec<_> = huge_parts.iter().flat_map(|(_, part)| chunks_of(part)).collect();
+    let mut digests = on_threads(&mapped, threads_for(mapped.len() * CHUNK_SIZE))?.into_iter();
+    let mut buffer = Vec::new();
+    let complete = |(file, (size, part)): (&&File, &(u64, Option<Mmap>))| {
+        let mut chunks: Vec<_> = digests.by_ref().take(chunks_of(part).len()).collect();
+        for offset in ((chunks.len() * CHUNK_SIZE) as u64..*size).step_by(CHUNK_SIZE) {
+            let length = (size - offset).min(CHUNK_SIZE as u64) as usize;
+            buffer.resize(length.max(buffer.len()), 0);
+            file.read_exact_at(&mut buffer[..length], offset)?;
+            chunks.push(Digest::of_chunk(&buffer[..length]));
+        }
+        Ok(ChunkDigests { size: ByteCount(*size), chunks })
     };
-    let length_at = |offset: u64| (size - offset).min(CHUNK_SIZE as u64) as usize;
-    let mut buffer = vec![0; length_at(huge_part)];
-    for offset in (huge_part..size).step_by(CHUNK_SIZE) {
-        let chunk = &mut buffer[..length_at(offset)];
-        file.read_exact_at(chunk, offset)?;
-        chunks.push(Digest::of_chunk(chunk));
-    }
-    Ok(ChunkDigests { size: ByteCount(size), chunks })
+    files.iter().zip(&huge_parts).map(complete).collect()
+}
+
+/// A file's size, and a mapping of its whole huge pages if it has any.
+fn huge_part(file: &File) -> io::Result<(u64, Option<Mmap>)> {
+    let size = file.metadata()?.len();
+    let length = (size - size % HUGE_PAGE_SIZE) as usize;
+    // SAFETY: the file does not change.
+    let map = || unsafe { MmapOptions::new().len(length).populate().map(file) };
+    Ok((size, (length > 0).then(map).transpose()?))
+}
+
+fn chunks_of(part: &Option<Mmap>) -> std::slice::Chunks<'_, u8> {
+    part.as_deref().unwrap_or_default().chunks(CHUNK_SIZE)
 }
 
 /// On a busy machine more threads would only wait for each other.
-fn on_idle_cores(bytes: &[u8]) -> io::Result<Vec<Digest>> {
-    let threads = match (bytes.len() / BYTES_A_THREAD_MIN).min(THREADS_MAX) {
+fn threads_for(bytes: usize) -> usize {
+    match (bytes / BYTES_A_THREAD_MIN).min(THREADS_MAX) {
         0 | 1 => 1,
         worthwhile => worthwhile.min(1 + idle_cores().unwrap_or(0)),
-    };
-    on_threads(bytes, threads)
+    }
 }
 
-fn on_threads(bytes: &[u8], threads: usize) -> io::Result<Vec<Digest>> {
-    let mut parts = bytes.chunks(bytes.len().div_ceil(threads).next_multiple_of(CHUNK_SIZE));
+fn on_threads(chunks: &[&[u8]], threads: usize) -> io::Result<Vec<Digest>> {
+    let hash = |part: &[&[u8]]| part.iter().map(|it| Digest::of_chunk(it)).collect::<Vec<_>>();
+    let mut parts = chunks.chunks(chunks.len().div_ceil(threads).max(1));
     let own = parts.next().unwrap_or_default();
     thread::scope(|scope| {
-        let start =
-            |part| thread::Builder::new().spawn_scoped(scope, move || ChunkDigests::of(part));
+        let start = |part| thread::Builder::new().spawn_scoped(scope, move || hash(part));
         let others: Vec<_> = parts.map(start).collect::<io::Result<_>>()?;
-        let mut chunks = ChunkDigests::of(own).chunks;
-        for other in others {
-            chunks.extend(other.join().expect("hashing does not panic").chunks);
-        }
-        Ok(chunks)
+        let mut digests = hash(own);
+        digests.extend(others.into_iter().flat_map(|it| it.join().expect("hashing cannot panic")));
+        Ok(digests)
     })
 }
 
@@ -75,13 +85,17 @@ mod tests {
     fn a_file_has_the_same_digests_however_it_is_read() {
         let mut bytes = vec![0; 2 * HUGE_PAGE_SIZE as usize + CHUNK_SIZE + 9];
         rand::fill(&mut bytes[..]);
-        for size in [0, 9, CHUNK_SIZE, HUGE_PAGE_SIZE as usize, bytes.len()] {
+        let sizes = [9, bytes.len(), 0, HUGE_PAGE_SIZE as usize, CHUNK_SIZE, bytes.len() - 1];
+        let files = sizes.map(|size| {
             let mut file = tempfile::tempfile().unwrap();
             file.write_all(&bytes[..size]).unwrap();
-            assert_eq!(of(&file).unwrap(), ChunkDigests::of(&bytes[..size]));
-        }
+            file
+        });
+        let expected = sizes.map(|size| ChunkDigests::of(&bytes[..size]));
+        assert_eq!(of_each(&files.each_ref()).unwrap(), expected);
+        let chunks: Vec<_> = bytes.chunks(CHUNK_SIZE).collect();
         for threads in 1..=THREADS_MAX {
-            assert_eq!(on_threads(&bytes, threads).unwrap(), ChunkDigests::of(&bytes).chunks);
+            assert_eq!(on_threads(&chunks, threads).unwrap(), ChunkDigests::of(&bytes).chunks);
         }
     }
 }
