@@ -203,3 +203,12 @@ fail for good (`more_recipes_than_a_message_holds_are_all_listed`); 64 commands 
 A local cluster's plan kept its first coordinators, so a later `up` started one that had been removed and told clients
 and workers nothing of its replacement. `members` now writes the plan and `client.toml`, and stops the node that left.
 Test: `up_again_starts_the_coordinators_that_members_left_and_knows_the_one_it_added`.
+
+## Removing a job's paths while it ended could crash the leader
+
+Found in review, by asking what two changes of the same day did to each other. A job's paths go in steps, from a list
+made when it stopped. A large stage is collected in steps too, and is still loaded while its last tasks are already
+forgotten. If a client removed the paths first, the list came to a forgotten file and the core panicked. Each change was
+right alone, and no seed has both a stage of thousands of files and such a removal. Every other place that comes to a
+file by its id was then read, and asks whether it is there.
+Test: `a_client_may_remove_the_paths_that_an_ending_job_has_yet_to`.

@@ -6,9 +6,9 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use regrow_core::{
     Action, AttemptResult, ByteCount, ByteRate, ChunkDigests, ClusterId, Command, Core, Epoch,
-    ErrorKind, Event, Hello, Incarnation, JobSpec, Limits, MemoryStore, Naming, Outcome, Peer,
-    Recipe, RecipeRef, Report, Request, RequestId, RequestToken, Response, Result, SessionId,
-    Settings, StageSpec, Success, WorkerInfo, policy,
+    ErrorKind, Event, Hello, Incarnation, JobSpec, JobState, Keep, Limits, MemoryStore, Naming,
+    Outcome, Peer, Recipe, RecipeRef, Report, Request, RequestId, RequestToken, Response, Result,
+    SessionId, Settings, StageSpec, Success, WorkerInfo, policy,
 };
 
 const CLUSTER: ClusterId = ClusterId(1);
@@ -65,6 +65,12 @@ fn stage(number: u32) -> StageSpec {
     }
 }
 
+fn success(outputs: usize) -> Success {
+    let (waited, run_time, runtime, unsaved_inputs) = Default::default();
+    let outputs = vec![ChunkDigests::of(b"").content(); outputs];
+    Success { outputs, waited, run_time, runtime, repeatable: true, unsaved_inputs }
+}
+
 #[test]
 fn a_late_try_does_not_give_a_name_back_to_an_older_recipe() {
     let mut core = core();
@@ -119,17 +125,7 @@ fn a_commit_is_awaited_only_once_a_slot_has_nothing_else_to_run() {
     let mut sent = VecDeque::new();
     let mut step = |event: Option<Event>, is_committed: bool| {
         let finish = || {
-            let (outputs, waited, run_time) = Default::default();
-            let mut success = Success {
-                outputs,
-                waited,
-                run_time,
-                runtime: None,
-                repeatable: true,
-                unsaved_inputs: vec![],
-            };
-            success.outputs.push(ChunkDigests::of(b"").content());
-            let (attempt, outcome) = (sent.pop_front().unwrap(), Outcome::Succeeded(success));
+            let (attempt, outcome) = (sent.pop_front().unwrap(), Outcome::Succeeded(success(1)));
             Event::Report(
                 SessionId(1),
                 Report::Finished(Box::new(AttemptResult { attempt, outcome })),
@@ -154,4 +150,54 @@ fn a_commit_is_awaited_only_once_a_slot_has_nothing_else_to_run() {
     assert!(!step(None, true), "the worker goes on with the attempt that it had in line");
     assert!(!step(None, false));
     assert!(step(None, false), "the attempt that it should go on with has not been sent");
+}
+
+#[test]
+fn a_client_may_remove_the_paths_that_an_ending_job_has_yet_to() {
+    let mut core = core();
+    let report = |core: &mut Core, report| {
+        core.handle(Duration::ZERO, Event::Report(SessionId(1), report));
+    };
+    let worker = WorkerInfo { memory: ByteCount::mib(4096), ..worker() };
+    let hello = Hello { worker, cluster: None, running: vec![], finished: vec![] };
+    report(&mut core, Report::Hello(Box::new(hello)));
+    report(&mut core, Report::InventoryDone);
+    ask(&mut core, add_recipe(1, &["true"])).unwrap();
+    let stages = vec![StageSpec {
+        tasks: Some(20),
+        outputs: 1000,
+        naming: Naming::Folder("/bucket/many".into()),
+        keep: Some(Keep::UntilJobEnds),
+        ..stage(0)
+    }];
+    let submit =
+        Request::Submit { token: RequestToken(2), job: JobSpec { name: "job".into(), stages } };
+    core.handle(Duration::ZERO, Event::Request(RequestId(2), Box::new(submit)));
+    let mut finished = 0;
+    while finished < 20 {
+        for action in core.take_batch().unwrap().actions {
+            let Action::Command(_, Command::Run(spec)) = action else { continue };
+            let outcome = Outcome::Succeeded(success(1000));
+            report(
+                &mut core,
+                Report::Finished(Box::new(AttemptResult { attempt: spec.attempt, outcome })),
+            );
+            finished += 1;
+        }
+    }
+
+    // The stage is then collected in steps, from its last task, as the job goes through its files.
+    for token in 3..23 {
+        let (token, prefix) = (RequestToken(token), "/bucket/many/".into());
+        let remove = Request::RemovePrefix { token, prefix, limit: 1000 };
+        core.handle(Duration::ZERO, Event::Request(RequestId(token.0 as u64), Box::new(remove)));
+    }
+    while core.is_behind() {
+        core.take_batch();
+    }
+    let Ok(Response::Jobs(jobs)) = ask(&mut core, Request::ListJobs { after: None, limit: 1 })
+    else {
+        panic!("jobs are listed")
+    };
+    assert_eq!(jobs.items[0].state, JobState::Succeeded);
 }

@@ -64,10 +64,10 @@ impl Core {
         self.graph[id].files_where(|file| file.is_named)
     }
 
-    /// A client may have removed some of them first.
+    /// A client may have removed some of them first, and their tasks may since have been collected.
     fn remove_paths(&mut self, files: Vec<FileId>) {
         for file in files {
-            if self.load(file.stage) && self.graph[file].is_named {
+            if self.load(file.stage) && self.graph.file(file).is_some_and(|file| file.is_named) {
                 self.remove_name(file);
             }
         }
