@@ -212,3 +212,15 @@ forgotten. If a client removed the paths first, the list came to a forgotten fil
 right alone, and no seed has both a stage of thousands of files and such a removal. Every other place that comes to a
 file by its id was then read, and asks whether it is there.
 Test: `a_client_may_remove_the_paths_that_an_ending_job_has_yet_to`.
+
+## A leader that stood still could take a stage for wider than it was
+
+Found in review, by asking whether lanes could overstate a width. They cannot, but the leader's clock could. It moves by
+at most half a second at once, so that a leader that was paused does not blame its workers for the silence. Widths were
+measured by that same clock. After a pause of 1.2 s, two tasks of 0.6 s that had run in turn in **one slot** seemed to
+have run at once, and a file's exposure was given as 1.8 s where it was 2.4 s: rule 1 was at the mercy of a pause. The
+simulator could not show it, since its leader's clock skips nothing.
+
+The core is now told how much time its clock leaves out, and adds that back for widths alone. Not counting the attempts
+that were under way in a stall would have been less code, but one stall would then have made a stage of long tasks
+narrow for good. Test: `tasks_that_ran_in_turn_while_the_leader_was_paused_do_not_widen_their_stage`.

@@ -160,10 +160,14 @@ impl<'a> Office<'a> {
     }
 
     fn advance_clock(&mut self) {
+        self.advance_clock_by_up_to(if self.is_in_touch { CLOCK_STEP_MAX } else { Duration::ZERO });
+    }
+
+    fn advance_clock_by_up_to(&mut self, step_max: Duration) {
         let before = std::mem::replace(&mut self.clock_read, Instant::now());
-        if self.is_in_touch {
-            self.elapsed += (self.clock_read - before).min(CLOCK_STEP_MAX);
-        }
+        let passed = self.clock_read - before;
+        self.elapsed += passed.min(step_max);
+        self.core.skip_time(passed.saturating_sub(step_max));
     }
 
     fn tick(&mut self, is_listening: bool) -> Result<(), Deposed> {
@@ -187,7 +191,7 @@ impl<'a> Office<'a> {
             self.inbox.take_heartbeats().into_iter().for_each(|input| self.take(input));
             self.handle(Event::Tick);
         } else {
-            self.clock_read = Instant::now();
+            self.advance_clock_by_up_to(Duration::ZERO);
         }
         Ok(())
     }

@@ -10,3 +10,4 @@ mod network;
 mod restarts;
 mod sessions;
 mod speed;
+mod stalls;

@@ -8,7 +8,7 @@ use tokio_stream::wrappers::ReceiverStream;
 
 use crate::cluster::{Cluster, eventually};
 
-fn hello() -> Report {
+pub(crate) fn hello() -> Report {
     let (address, host, socket) = ("127.0.0.1:1".to_owned(), String::new(), String::new());
     let worker = WorkerInfo {
         peer: Arc::new(Peer { name: "w0".to_owned(), address, host, socket }),

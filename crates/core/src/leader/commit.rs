@@ -4,7 +4,7 @@
 //! an exposure within the budget. Until then they are held on their worker, with no name and no
 //! readers.
 
-use std::mem;
+use std::{mem, ops::Range};
 
 use super::{Core, copies::footprint, results::outputs_of, runs::RunState};
 use crate::{
@@ -21,8 +21,9 @@ pub(super) struct Held {
     pub(super) session: SessionId,
     pub(super) attempt: AttemptId,
     pub(super) success: Success,
-    /// When the attempt was sent, if this leader sent it.
-    pub(super) sent: Option<Moment>,
+    /// From the attempt's sending until its result came, if this leader sent it. No time is skipped
+    /// here, or tasks that ran in turn would seem to have run at once.
+    pub(super) trip: Option<Range<Moment>>,
     /// When the result came.
     pub(super) since: Moment,
     /// No cut could let it through.
@@ -73,9 +74,9 @@ impl Core {
 
     /// Only saved results count. One that is lost at the gate is run again, perhaps alone.
     fn widen(&mut self, task: TaskId, held: &Held) {
-        let Some(sent) = held.sent else { return };
+        let Some(trip) = &held.trip else { return };
         let stage = &mut self.graph[task.stage];
-        stage.spans.add(sent, held.success.waited, held.success.run_time, held.since);
+        stage.spans.add(trip.start, held.success.waited, held.success.run_time, trip.end);
         let is_last = stage.spans.count() == stage.plan.tasks as usize;
         if stage.status.width < self.settings.budget_slots
             && (is_last || stage.spans.is_worth_measuring())

@@ -40,6 +40,8 @@ pub(super) struct Attempt {
     pub(super) session: SessionId,
     /// When it was sent, if this leader sent it.
     pub(super) sent: Option<Moment>,
+    /// How much time the leader had skipped before that.
+    pub(super) skipped: Duration,
     /// The size of all its inputs and outputs.
     pub(super) bytes: ByteCount,
     /// How much of that the worker did not hold when it was sent.
@@ -274,8 +276,8 @@ impl Core {
                 new_bytes += footprint(file.content.size);
             }
         }
-        let (sent, bytes) = (Some(self.now), inputs + outputs);
-        Attempt { task, session, sent, bytes, new_bytes, outputs, sources, follower: None }
+        let (sent, skipped, bytes) = (Some(self.now), self.skipped, inputs + outputs);
+        Attempt { task, session, sent, skipped, bytes, new_bytes, outputs, sources, follower: None }
     }
 
     pub(super) fn task_spec(

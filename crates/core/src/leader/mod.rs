@@ -59,6 +59,8 @@ pub struct Core {
     /// When this leader took over.
     started: Moment,
     now: Moment,
+    /// How far `now` has fallen behind real time. Workers' tasks went on meanwhile.
+    skipped: Duration,
     /// Numbers the attempts, objects and timers of this epoch.
     sequence: u64,
     catalog: Catalog,
@@ -132,6 +134,7 @@ impl Core {
             outgoing: Default::default(),
             sequence: 0,
             started: now,
+            skipped: Duration::ZERO,
             now,
             cluster,
             epoch,
@@ -156,6 +159,11 @@ impl Core {
             Event::Applied(batch) => self.on_applied(batch),
             Event::Tick => self.on_tick(),
         }
+    }
+
+    /// So much time has passed that `elapsed` leaves out, and always will.
+    pub fn skip_time(&mut self, gap: Duration) {
+        self.skipped += gap;
     }
 
     /// Makes the decisions that are best made once for many events, and gives all the output

@@ -79,7 +79,7 @@ impl Core {
                 None => self.runs.attempts.get_mut(&id),
             };
             if let Some(attempt) = attempt {
-                attempt.sent = attempt.sent.and(Some(self.now));
+                (attempt.sent, attempt.skipped) = (attempt.sent.and(Some(self.now)), self.skipped);
             }
         }
     }

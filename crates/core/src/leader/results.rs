@@ -110,7 +110,7 @@ impl Core {
         let held = Held {
             session,
             attempt: key.id,
-            sent: attempt.and_then(|attempt| attempt.sent),
+            trip: attempt.and_then(|it| Some(it.sent? + it.skipped..self.now + self.skipped)),
             since: self.now,
             needs_own_checkpoint: self.needs_own_checkpoint(key.task, &success),
             upload: None,
