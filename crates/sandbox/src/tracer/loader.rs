@@ -162,9 +162,9 @@ fn stub_for(byte_before: u8, code: &[u8]) -> Option<(Vec<u8>, usize)> {
     Some((stub, JUMP_BYTES + between.len() + CPUID.len()))
 }
 
-/// Whether this byte could make the load after it one of another register.
+/// Whether an assembler could have put this byte before a load, to make it one of another register.
 pub(super) fn is_prefix(byte: u8) -> bool {
-    matches!(byte, 0x40..=0x4f | 0x66)
+    matches!(byte, 0x41 | 0x48 | 0x49 | 0x66)
 }
 
 pub(super) fn jump(from: usize, to: usize) -> [u8; JUMP_BYTES] {
