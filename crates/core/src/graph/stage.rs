@@ -156,9 +156,13 @@ impl Stage {
 
     /// Its saved files.
     pub(crate) fn files(&self) -> impl Iterator<Item = (FileId, &File)> {
-        let stage = self.id;
-        let saved =
-            (0..).zip(&self.tasks).filter_map(|(task, saved)| Some((task, saved.as_ref()?)));
+        self.files_from(0)
+    }
+
+    /// The saved files of task `first` and those after it.
+    pub(crate) fn files_from(&self, first: u32) -> impl Iterator<Item = (FileId, &File)> {
+        let (stage, tasks) = (self.id, self.tasks.get(first as usize..).unwrap_or_default());
+        let saved = (first..).zip(tasks).filter_map(|(task, saved)| Some((task, saved.as_ref()?)));
         saved.flat_map(move |(task, saved)| {
             (0..)
                 .zip(&saved.files)

@@ -5,7 +5,7 @@
 //! is up to the [`CutPolicy`].
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     time::Duration,
 };
@@ -43,8 +43,8 @@ pub(super) struct Checkpointer {
     due: BTreeSet<(Moment, JobId)>,
     pub(super) due_bytes: ByteCount,
     planned_bytes: ByteCount,
-    /// Stages with long-lived files that are not durable.
-    spare: BTreeSet<StageId>,
+    /// Stages with long-lived files that are not durable, each with the task to go on from.
+    spare: BTreeMap<StageId, u32>,
     to_plan: BTreeSet<JobId>,
     /// Jobs that the gate is holding a task of, and the size of those tasks' outputs.
     pub(super) jobs_held: BTreeSet<JobId>,
@@ -116,7 +116,7 @@ impl Checkpointer {
             due: BTreeSet::new(),
             due_bytes: ByteCount::ZERO,
             planned_bytes: ByteCount::ZERO,
-            spare: BTreeSet::new(),
+            spare: BTreeMap::new(),
             to_plan: BTreeSet::new(),
             jobs_held: BTreeSet::new(),
             held_bytes: ByteCount::ZERO,
@@ -363,7 +363,7 @@ impl Core {
             && self.checkpointer.spare.len() < SPARE_STAGES_MAX
             && self.checkpointer.policy.uses_spare_bandwidth()
         {
-            self.checkpointer.spare.insert(id);
+            self.checkpointer.spare.entry(id).or_default();
         }
     }
 
@@ -372,23 +372,27 @@ impl Core {
         let failed_at = self.link.failure.as_ref().map(|(_, at)| *at);
         let is_resting = failed_at.is_some_and(|at| self.now - at < RETRY_PAUSE);
         let mut room = self.link.window().scaled(0.5).saturating_sub(self.link.bytes_in_flight);
-        let mut files = Vec::new();
+        let (mut files, files_max) = (Vec::new(), self.upload_pace.spare_files(self.now));
         while !is_resting
+            && files.len() < files_max
             && room > ByteCount::ZERO
-            && let Some(&id) = self.checkpointer.spare.first()
+            && let Some(mut next) = self.checkpointer.spare.first_entry()
         {
-            let stage_files = self.graph.stage(id).into_iter().flat_map(|stage| stage.files());
+            let (stage, from) = (self.graph.stage(*next.key()), *next.get());
+            let stage_files = stage.into_iter().flat_map(|stage| stage.files_from(from));
             for (id, file) in stage_files.filter(|(_, file)| file.is_named && file.can_upload()) {
-                if room == ByteCount::ZERO {
+                if room == ByteCount::ZERO || files.len() == files_max {
                     break;
                 }
                 room -= file.content.size;
                 files.push(id);
+                next.insert(id.task);
             }
-            if room > ByteCount::ZERO {
-                self.checkpointer.spare.remove(&id);
+            if room > ByteCount::ZERO && files.len() < files_max {
+                next.remove();
             }
         }
+        self.upload_pace.note_spare(files.len());
         self.upload(files, Reason::Spare);
     }
 }

@@ -153,6 +153,7 @@ impl Core {
     pub(super) fn commit(&mut self, task: TaskId, held: &Held, checkpoints: &[Checkpoint]) {
         let Success { outputs, run_time, runtime, .. } = held.success.clone();
         self.totals.tasks_saved += 1;
+        self.upload_pace.note_saved(outputs.len());
         self.totals.bytes_saved += outputs.iter().map(|content| content.size).sum();
         self.remove_run(task);
         self.widen(task, held);

@@ -33,6 +33,7 @@ mod runs;
 mod sessions;
 mod status;
 mod storage;
+mod upload_pace;
 mod uploads;
 
 use std::{collections::BTreeMap, mem, time::Duration};
@@ -73,6 +74,7 @@ pub struct Core {
     placement: placement::Placement,
     checkpointer: checkpointer::Checkpointer,
     link: link::Link,
+    upload_pace: upload_pace::UploadPace,
     collector: collector::Collector,
     clients: requests::Clients,
     removals: namespace::Removals,
@@ -126,6 +128,7 @@ impl Core {
             runs: Default::default(),
             inventories: Default::default(),
             removals: Default::default(),
+            upload_pace: Default::default(),
             placement: Default::default(),
             clients: Default::default(),
             timers: BTreeMap::new(),
@@ -170,6 +173,7 @@ impl Core {
     /// since the last call, if there is any.
     pub fn take_batch(&mut self) -> Option<Batch> {
         self.continue_inventories();
+        self.continue_upload_ends();
         self.continue_endings();
         self.regrow_lost_files();
         self.run_checkpointer();
@@ -193,7 +197,10 @@ impl Core {
     /// Whether it has put work off so as not to delay a batch. If so, [`Core::take_batch`] is worth
     /// calling again without waiting for an event.
     pub fn is_behind(&self) -> bool {
-        self.inventories.is_behind() || self.collector.is_behind() || !self.jobs.endings.is_empty()
+        self.upload_pace.is_behind()
+            || self.inventories.is_behind()
+            || self.collector.is_behind()
+            || !self.jobs.endings.is_empty()
     }
 
     fn on_tick(&mut self) {

@@ -31,7 +31,9 @@ impl Core {
     /// Whether, since the last call, something has begun to wait for the batches made so far. If
     /// not, they may be kept from the log for some milliseconds. Only speed depends on this.
     pub fn take_haste(&mut self) -> bool {
-        mem::take(&mut self.outgoing.is_awaited)
+        // The CPU that is saved by waiting would run no more tasks while most slots are idle.
+        let is_mostly_idle = (self.runs.attempts.len() as u64) * 2 < self.workers.slots;
+        mem::take(&mut self.outgoing.is_awaited) || is_mostly_idle
     }
 
     pub(super) fn note_outgoing(&mut self, batch: &Batch) {

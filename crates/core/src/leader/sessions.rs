@@ -237,7 +237,7 @@ impl Core {
                 self.on_short(session, wanted);
             }
             Report::Finished(result) => self.on_result(session, *result),
-            Report::Uploaded { object, result } => self.on_uploaded(session, object, result),
+            Report::Uploaded { object, result } => self.on_upload_end(session, object, result),
             Report::FetchFailed { file, .. } => self.on_hand_over_failed(file.id),
             Report::Objects(objects) => self.delete_orphans(objects),
             Report::WrongStorage { why } => self.on_wrong_storage(session, why),
