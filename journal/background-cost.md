@@ -11,8 +11,8 @@ whole 32-core machine under `pipelines` (a compiler had a fifth of it at the tim
 | workers' control threads | 0.4% |
 | workers' uploads: the copy to the socket and its CRC alone | 0.5% |
 
-That is less than the 6% of [main-job-speed.md](main-job-speed.md), which was another machine and another
-benchmark. On 8 cores the coordinators take 5%, since a commit costs the same however few tasks it carries.
+That is less than the 6% of [main-job-speed.md](main-job-speed.md), which was measured on other processors, in
+`recovery`. On 8 cores the coordinators take 5%, since a commit costs the same however few tasks it carries.
 
 Unless said otherwise, figures below are from an 8-core AMD VM, with `pipelines --jobs 10 --task-size 6MiB`
 (about 190 tasks a second) and `perf record -a`. The same task's time drifted between 33 and 45 ms from run to run
@@ -65,8 +65,9 @@ time from an exit to the start of the reader (median 57 ms) was mostly that of t
 
 **Where latency did cost something** was not a slot. A stage's width counts only the time in which its tasks certainly
 ran, reckoned from when each was sent, and that was taken to be when the core decided on it. So each task lost a commit's
-time, stages seemed narrow, and their charges high. Lingering made it visible: tasks held at the gate rose from 270 to
-450 of 4,526. Attempts are now dated when their batch is committed, and 150 to 260 were held.
+time, stages seemed narrow, and their charges high. We looked because, with lingering, tasks held at the gate were 280
+to 450 of 4,526 in three runs, where they had been about 270. Attempts are now dated when their batch is committed, and 150
+and 260 were held in two runs.
 
 ## The way to durable storage
 Eight writers of 8 MiB objects at 300 MB/s, beside eight busy loops. CPU-s/GB, in three alternating rounds:
@@ -104,6 +105,25 @@ back on, in chunks of 256 KiB, on a busy machine, the best of four: ratio, MB/s,
 Level -128 is the cheapest on our own benchmark, and far the worst on JSON. Level -8 shrinks all five more than LZ4,
 for the same CPU a byte saved or as little as half. When the link is short and CPU is not, we use -1. Decoding is slower:
 1.0 to 1.1 GB/s against 1.6 to 2.6. This is version 2 of the format, and version 1 is refused.
+
+## In all, and the goal that was missed
+The main job's 32 workers on those 8 cores, with tasks of 2.5 MiB (280 to 380 a second), in three alternating pairs.
+CPU-ms for each task, from the kernel's counts for each thread. "After" also has the lanes that were added meanwhile.
+
+| | before | after |
+|---|---|---|
+| the three coordinators | 1.48, 1.34, 1.41 | 1.02, 0.89, 0.77 |
+| the durable service | 0.55, 0.51, 0.42 | 0.40, 0.30, 0.31 |
+| workers' control threads | 0.53, 0.44, 0.40 | 0.43, 0.38, 0.36 |
+| exit to saved, mean, ms | 19.8, 17.2, 15.4 | 21.9, 20.3, 18.5 |
+
+That is a third less. The goal was 1.5% of the 32-core machine for all this and the uploads. The profile has not been
+repeated there, but these ratios make the 3.5% at the top about 2.3%. What is left is flat: a wake-up for each message,
+and two copies and a CRC for each byte in the service. A task is also saved later than before, by choice.
+
+`metadata` at a million files and 200 workers, on the same VM, with lingering and without, twice each: 220,000 and 202,000
+commits a second against 198,000 and 206,000, and a `commit_p99_ms` of 8.4 and 7.2 against 8.1 and 6.2. Filling was slower
+in both pairs: 253,000 and 229,000 files a second against 277,000 and 254,000.
 
 ## Tried or weighed, and left
 - **Fat LTO with one codegen unit** took about a tenth off the coordinators' main threads and the workers' control threads
