@@ -22,6 +22,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [recovery-order.md](recovery-order.md): what to regrow after a failure, and in what order.
 - [eviction.md](eviction.md): what a full worker gives up first.
 - [repeatable-tasks.md](repeatable-tasks.md): making ordinary programs give the same bytes twice.
+- [launch-cost.md](launch-cost.md): what pinning costs each task, and how most of that was removed.
 
 ## Bytes
 

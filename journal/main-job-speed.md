@@ -53,6 +53,5 @@ Samples over the whole machine for 6 s, under the same workload in `./dev bench 
 - **Fetching** is about a fifth of the bytes, which is what a shuffle every fifth stage must move.
 
 ## What is next
-The tracer is the largest cost that is ours: pinning took 7.5% of the share. Answering `CPUID` inside the task,
-or starting tasks from a process that is already past the C library's start-up, would remove most of the stops.
-Neither has been tried. After that come the fetches, at 11 ms of CPU for 10 MiB.
+The tracer is the largest cost that is ours: pinning took 7.5% of the share. Half of that has since been removed
+([launch-cost.md](launch-cost.md)). After that come the fetches, at 11 ms of CPU for 10 MiB.
