@@ -55,7 +55,7 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | `pipelines`: `share` | 0.80 | **0.763, 0.747, 0.767** |
 | `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.928, 0.920** |
 | `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
-| `rivals` | 1.1, 1.3, 4, 1.25 | No full run has ended. Small, noisy ones: **0.4 to 0.7** of two copies, **0.4 to 0.8** of three |
+| `rivals` | 1.1, 1.3, 4, 1.25 | On 8 cores (`4e29d88`): **1.07**, 1.71, 8.98, 1.42; a second run of two copies gave **0.94** |
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
 | `sandbox`: `launch_overhead_ms`, `io_slowdown` | 5, 1.1 | 3.7, 1.03 (a shell pipeline 1.5, pandas 2.0, DuckDB 1.4) |

@@ -19,8 +19,9 @@ below.
 | `c8f9900` | the same | 3945965194 | 4345 | 3525 | 3243 | 3421 | 0.747 | 0.787 | 0.920 | 0 | 0 |
 | `c8f9900` | the same | 1740854847 | 4097 | - | 3144 | 3117 | 0.767 | 0.761 | - | 0 | 0 |
 
-In two of the last three rows the run that lost a rack was the faster. That is not explained. The lost workers'
-cores stay in the machine and take over the store's own work, and that run always comes last, so
+In two of the last three rows the run that lost a rack was the faster. The machine's drift is enough
+to do that ([main-job.md](main-job.md#does-the-order-of-the-runs-matter)). Also, the lost workers'
+cores stay in the machine and take over the store's own work, and that run always came last, so
 `share_rack_loss` here is kinder than a real loss would be. Reading back, off the clock, reran 340 to 1,450 tasks.
 
 ## Reading the first two rows

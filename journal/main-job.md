@@ -97,3 +97,23 @@ Writing 8 GB to a fresh huge-page tmpfs ran at 0.46 GB/s, again at once at 2.7 G
 0.89 GB/s. The VM's balloon reports free pages to its host, and a page that has been free for a few seconds must
 be faulted in there again. So a warm-up would not last, and there is none. Every run pays for the memory that it
 grows into: for the baseline's 10 GB or so, about 20 of 1,700 core-seconds.
+
+## Does the order of the runs matter?
+The run that lost a rack always came last, and twice beat the one that did not. We suspected warm memory or a warm page
+cache. Seconds for 8 jobs of one seed on an 8-core VM, in two orders, one straight after the other:
+
+| first | second | third | fourth | fifth | last |
+|---|---|---|---|---|---|
+| no store 16.6 | no fault 23.2 | rack lost 26.6 | rack lost 27.5 | no fault 29.8 | no store 19.7 |
+| no store 19.3 | rack lost 32.2 | no fault 29.2 | no fault 29.3 | rack lost 34.6 | no store 21.2 |
+
+No run gained from coming later. Instead the VM itself slowed, by 19% and 10% between the two runs with no store, while
+its host's load presumably grew. Each order is symmetric, which cancels a steady drift: the loss cost 2% in the first and 14%
+in the second. So drift alone can make a run with a loss beat one without, as it did in the first row, and it moves a share
+by more than most of our changes do. We have not repeated this on 32 cores.
+
+Now the seed decides which of regrow's two runs comes first. When the loss comes first there is no time to halve, so it
+comes when half of the tasks are saved. `--only` takes any order, and `--only regrow,no-store` shows the drift.
+
+The shares are also given with the read-back on the clock, as `with_read_back`. In these eight runs that took 0.05 to 0.10
+off a share.

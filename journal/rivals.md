@@ -35,9 +35,9 @@ What was done to make them fast:
   then runs. In a run of 5 jobs that wrote about 28 GB, two copies sent 30.0 GB and three 58.5 GB: hardly more than the
   copies themselves. regrow sent 8.3 GB.
 - Copying happens while the slot runs its next task. Tasks that wait for copies do not count against starting
-  another job, and jobs start until 70% of memory is pinned, not 50%.
+  another job, and jobs start until 70% of memory is pinned, not 50% (but see below for three copies).
 - Stored inputs are durable from the start and are not copied. Kept outputs would fill all memory, so they go
-  to durable storage in the background, uncompressed unless the link is behind, and their copies are then dropped.
+  to durable storage in the background, uncompressed unless the link is behind. Then one copy stays while there is room.
   A file for whose copy no worker has room goes there too.
 - After the loss, files short of a copy get another, and only tasks that were not yet saved run again.
 - Write-through reads from memory, compresses whatever shrinks, packs a task's outputs into one object, and keeps
@@ -86,3 +86,74 @@ What was done to make it fast:
 Larger transfer chunks, fewer RPC threads and a higher spread threshold, tried together, changed nothing: 18.8 ms
 of raylet for each task against 19.1. What is left is CPU. Beside an operator's 53 ms, a task cost about 12 ms in its
 Python worker (with the two copies), 7 ms in raylets and 4 ms in its owner, on that loaded machine.
+
+## The first run to the end
+Commit `4e29d88`, seed 101, on an 8-core VM: 8 workers of 497 MiB, 16 jobs, 115 MB/s of durable storage. It took 11 minutes.
+
+| | seconds | share of no store | regrow over it | bar | peak GB | network GB | idle, % |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| regrow | 72.8 | 0.624 | | | 3.3 | 24 | 6 |
+| two copies | 77.7 | 0.585 | **1.07** | 1.1 | 4.0 | 99 | 8 |
+| three copies | 124.6 | 0.365 | 1.71, but see below | 1.3 | 4.0 | 189 | 33 |
+| write-through, 2 jobs | 80.2 | 0.070 | 8.98 | 4 | 1.3 | 93 | 85 |
+| Ray | 103.7 | 0.439 | 1.42 | 1.25 | 4.5 | 50 | 16 |
+
+With 8 slots each of Ray's nodes has one, so a job that stays on its rack runs one task at a time, and the last jobs
+leave cores idle. That is probably its worst size.
+
+**Three copies were not at their best.** A third of the machine was idle: jobs that had started outgrew memory, and files
+with no room for a copy waited for the link. Starting more jobs, which we had done as a favour, made that worse. The
+share of no store with 8 jobs, by how much memory may be pinned when another job starts, one run a figure:
+
+| pinned at most | 35% | 50% | 70% | 85% |
+|---|--:|--:|--:|--:|
+| three copies | 0.47 | 0.54, 0.44 | 0.43 | 0.39 |
+| two copies | 0.71 | 0.65 | 0.69 | |
+
+So three copies now stop at 50%, and the 1.71 above is too kind to us, perhaps by a sixth. Two copies had room either way.
+
+## Why two copies are a draw
+Seed 102 gave 0.94. These are samples of the whole machine for 30 s of each of its runs, as CPU for every 100 units of
+the programs' own code:
+
+| | no store | regrow | two copies |
+|---|--:|--:|--:|
+| the programs' kernel time and C library, with their side of each trap | 11.9 | 14.3 | 11.4 |
+| launching, and the tracer | 1.0 | 9.8 | 3.5 |
+| coordinators, the log, and the nodes' main threads | | 7.0 | 1.8 |
+| the durable service, uploads, and the rival's leader | | 3.6 | 3.7 |
+| fetching, serving and hashing | | 8.4 | 25.4 |
+| all, with the programs and the rest | 113 | 144 | 148 |
+
+The second copy costs 17 units. Pinning costs us 9, and consensus, which the rival is spared, 5. Scheduling is not the
+cause: our slots were busy 7.7 of 8 before the loss and 6.8 of 7 after it, and 2% of the tasks were rebuilt. It follows
+that a cheaper transfer helps the rival three times as much as it helps us.
+
+We guessed that the rival gained from the dead rack's core, which stays in the machine: it copies outside its slots,
+where our tracer works inside them. So we confined every process to 7 cores at the kill. With 8 jobs and two seeds that
+gave 0.99 and 0.91, against 0.94 and 0.93 without. If the guess is right, the effect is smaller than the noise.
+
+## Where two copies win
+Their cost is for each byte, and ours for each task. One run of each on the same VM and code, with `--task-size`, which
+scales the budget and the memory too (the two smallest have more memory than Marlow's ratios give):
+
+| median task | 256 KiB, 2 ms | 1 MiB, 4 ms | 3 MiB, 10 ms | 10 MiB, 35 to 45 ms | 30 MiB, 109 ms |
+|---|--:|--:|--:|--:|--:|
+| regrow's share | 0.25 | 0.37 | 0.53 | 0.62 to 0.68 | 0.77 |
+| two copies' share | 0.49 | 0.52 | 0.62 | 0.59 to 0.73 | 0.76 |
+| regrow over two copies | 0.51 | 0.72 | 0.85 | 0.93 to 1.07, four runs | 1.01 |
+
+**So two copies win for stages whose tasks are shorter than about 30 ms**, and on one machine, where a copy costs only
+CPU, longer ones are a draw. This also explains the 0.4 to 0.7 of the first small runs, which we had put down to noise.
+CPU for each byte was not varied; more of it would shrink both sides' costs, and move every ratio towards 1.
+
+We did not build a choice for each stage. Copies in memory do not lower exposure, which assumes that all memory is lost.
+So a stage that skipped the tracer would have to be durable before it was saved, and that is write-through.
+
+## With the read-back on the clock
+regrow regrows a lost or evicted result only when it is read, which was off the clock. Now every run is also given with
+the reading of all kept outputs on it. At first that looked harmless, 0.98 against 0.94, but only because the rival
+dropped every copy of a result once it was durable, and had to read all through the throttled link. Now it keeps one while
+there is room. In five runs of 8 jobs regrow was then at **0.81 to 0.94** of two copies, against 0.91 to 1.01 without the
+read-back. The rival drops each intermediate file when it has been read, and so has the room. regrow's memory is fuller,
+2.5 GB on average against 1.6, and it evicts results.

@@ -10,13 +10,18 @@ use regrow_core::{
     AttemptId, AttemptKey, ByteCount, Command, Input, Limits, Purpose, Seed, TaskSpec,
 };
 
-use super::leader::{Attempt, EPOCH, Leader};
+use super::{
+    Protection,
+    leader::{Attempt, EPOCH, Leader},
+};
 
 /// An attempt that has waited this long behind another is moved, if some worker is idle.
 const RECALL_AFTER: Duration = Duration::from_millis(100);
 /// New jobs wait while this share of all memory cannot be freed without the link. It is higher than
 /// the core's, because copies count.
 const PINNED_SHARE_MAX: f64 = 0.7;
+/// With three copies, the jobs that have started outgrow the rest, and then wait for the link.
+const PINNED_SHARE_MAX_THREE_COPIES: f64 = 0.5;
 /// New jobs wait while there are this many runs for each slot. Tasks that only wait for their copies
 /// do not count, so that wait leaves no slot idle.
 const RUNS_PER_SLOT: f64 = 1.5;
@@ -143,7 +148,11 @@ impl Leader {
         }
         let pinned: ByteCount = self.workers_up().map(|worker| self.pinned(worker, None)).sum();
         let memory: ByteCount = self.workers_up().map(|it| self.workers[it].info.memory).sum();
-        if pinned > memory.scaled(PINNED_SHARE_MAX) {
+        let share_max = match self.protection {
+            Protection::Copies(3..) => PINNED_SHARE_MAX_THREE_COPIES,
+            _ => PINNED_SHARE_MAX,
+        };
+        if pinned > memory.scaled(share_max) {
             return false;
         }
         let first_of = |job| self.graph.tasks.partition_point(|task| task.stage.job < job);
