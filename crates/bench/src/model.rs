@@ -4,7 +4,7 @@
 //! from a real one. Nothing here takes CPU from a task, and nothing compresses. So its shares say
 //! only what is lost to idle slots and reruns, and the bytes moved must be read beside them.
 
-use std::{cmp::Reverse, collections::BinaryHeap, thread, time::Duration};
+use std::{thread, time::Duration};
 
 use anyhow::{Result, ensure};
 use comfy_table::CellAlignment;
@@ -13,7 +13,7 @@ use regrow_sim::{Behaviour, Config, Skew, Work, World};
 
 use crate::{
     cluster::Translator,
-    no_store::{Graph, TaskRecord},
+    no_store::{Graph, TaskRecord, replay},
     ratios::Ratios,
     report::print_table,
     setup::RACKS_MAX,
@@ -126,36 +126,19 @@ fn work_of(workload: &Workload, stage: &Stage) -> Work {
     Work { time, bytes, spread: SPREAD, skew }
 }
 
-/// As in the real run, a free slot takes the oldest job's first task whose inputs exist.
 fn with_no_store(workload: &Workload, slots: usize) -> Vec<TaskRecord> {
     let graph = Graph::of(workload);
-    let mut missing: Vec<_> = graph.tasks.iter().map(|task| task.needs.len()).collect();
-    let mut ready: BinaryHeap<_> =
-        (0..missing.len()).filter(|&task| missing[task] == 0).map(Reverse).collect();
-    let (mut running, mut now) = (BinaryHeap::new(), Duration::ZERO);
-    let mut records = vec![None; missing.len()];
-    loop {
-        while running.len() < slots
-            && let Some(Reverse(index)) = ready.pop()
-        {
-            let (task, stage) = (&graph.tasks[index], workload.stage(graph.tasks[index].stage));
-            let (work, written) = (work_of(workload, stage), stage.task_sizes[task.number]);
-            // Evenly spread, and the same in every run.
-            let quickness = SPREAD * (index as f64 * std::f64::consts::E).fract();
-            let size = written.0 as f64 / work.bytes.0 as f64;
-            let end = now + work.time.mul_f64((1.0 - quickness) * size);
-            records[index] = Some(TaskRecord { stage: task.stage, start: now, end, written });
-            running.push(Reverse((end, index)));
-        }
-        let Some(Reverse((end, index))) = running.pop() else {
-            return records.into_iter().flatten().collect();
-        };
-        now = end;
-        for &reader in graph.tasks[index].outputs.iter().flat_map(|&it| &graph.files[it].readers) {
-            missing[reader] -= 1;
-            ready.extend((missing[reader] == 0).then_some(Reverse(reader)));
-        }
-    }
+    let records = graph.tasks.iter().enumerate().map(|(index, task)| {
+        let stage = workload.stage(task.stage);
+        let (work, written) = (work_of(workload, stage), stage.task_sizes[task.number]);
+        // Evenly spread, and the same in every run.
+        let quickness = SPREAD * (index as f64 * std::f64::consts::E).fract();
+        let end = work.time.mul_f64((1.0 - quickness) * (written.0 as f64 / work.bytes.0 as f64));
+        TaskRecord { stage: task.stage, start: Duration::ZERO, end, written }
+    });
+    let mut records: Vec<_> = records.collect();
+    replay(&graph, &mut records, slots);
+    records
 }
 
 fn submit(world: &mut World, workload: &Workload) -> Result<Vec<JobId>> {

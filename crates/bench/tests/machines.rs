@@ -52,8 +52,8 @@ fn nodes_started_from_the_printed_commands_serve_one_run_after_another() {
 
     let commands = stdout_of(&format!("machines commands {site}"), folder).unwrap();
     let commands = commands.lines().filter_map(|line| line.split_once(" regrow-bench "));
-    let _tethers: Vec<_> =
-        commands.map(|(_, command)| Tether(bench(command, folder).spawn().unwrap())).collect();
+    let start = |command| bench(command, folder).env("REGROW_LOG", "error").spawn().unwrap();
+    let _tethers: Vec<_> = commands.map(|(_, command)| Tether(start(command))).collect();
 
     let run = format!("machines run {site} --only two-copies,rack-loss");
     let stdout = stdout_of(&run, folder).unwrap();

@@ -25,7 +25,7 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Step {
-    /// On any one machine like the workers': run the workload with no store, and save the results
+    /// On one machine with cores as fast as the workers': run the workload with no store, and save the results
     Reference(reference::Arguments),
     /// Print the command that each machine is to run
     Commands(Site),

@@ -4,11 +4,8 @@
 //! machine need be that large. So the tasks' measured times are replayed on that many slots.
 
 use std::{
-    cmp::Reverse,
-    collections::BinaryHeap,
     fs,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -16,7 +13,7 @@ use regrow::local::Options;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    no_store::{self, Graph, Medium, TaskRecord},
+    no_store::{self, Graph, Medium},
     ratios::Ratios,
     setup::{self, Flags},
     workload::{Plan, Shape, Workload},
@@ -49,7 +46,7 @@ pub(super) async fn save(Arguments { file, workers, flags }: Arguments) -> Resul
     let workload = flags.shape(Shape::for_slots(workers)).draw(flags.seed);
     let (plan, _inputs) = Plan::prepare(workload, slots, flags.deadline).await?;
     let mut run = no_store::run(&plan, Medium::HugeTmpfs).await?;
-    replay(&Graph::of(&plan.workload), &mut run.tasks, workers);
+    no_store::replay(&Graph::of(&plan.workload), &mut run.tasks, workers);
     run.outcome.job_times.fill(None);
     for task in &run.tasks {
         let end = &mut run.outcome.job_times[task.stage.job];
@@ -77,54 +74,5 @@ impl Reference {
 
     pub(super) fn cluster_options(&self) -> Options {
         setup::cluster_options(&self.workload, self.workers, Ratios::of(&self.run))
-    }
-}
-
-/// Moves each task to when it would run on so many slots, which are given out as with no store.
-fn replay(graph: &Graph, records: &mut [TaskRecord], slots: usize) {
-    let mut inputs_missing: Vec<_> = graph.tasks.iter().map(|task| task.needs.len()).collect();
-    let mut ready: BinaryHeap<_> =
-        (0..records.len()).filter(|&task| inputs_missing[task] == 0).map(Reverse).collect();
-    let (mut running, mut now) = (BinaryHeap::new(), Duration::ZERO);
-    loop {
-        while running.len() < slots
-            && let Some(Reverse(task)) = ready.pop()
-        {
-            let record = &mut records[task];
-            (record.start, record.end) = (now, now + record.time());
-            running.push(Reverse((record.end, task)));
-        }
-        let Some(Reverse((end, task))) = running.pop() else { return };
-        now = end;
-        let outputs = graph.tasks[task].outputs.iter();
-        for &reader in outputs.flat_map(|&file| &graph.files[file].readers) {
-            inputs_missing[reader] -= 1;
-            if inputs_missing[reader] == 0 {
-                ready.push(Reverse(reader));
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use regrow_core::ByteCount;
-
-    use super::*;
-
-    #[test]
-    fn a_replay_takes_the_sum_of_all_tasks_on_one_slot_and_the_longest_chain_on_many() {
-        let workload = Shape { jobs: 2, ..Shape::for_slots(2) }.draw(0);
-        let graph = Graph::of(&workload);
-        let seconds_on = |slots| {
-            let (start, end, written) = (Duration::ZERO, Duration::from_secs(1), ByteCount::ZERO);
-            let records = graph.tasks.iter();
-            let mut records: Vec<_> =
-                records.map(|task| TaskRecord { stage: task.stage, start, end, written }).collect();
-            replay(&graph, &mut records, slots);
-            records.iter().map(|record| record.end.as_secs() as usize).max()
-        };
-        assert_eq!(seconds_on(1), Some(graph.tasks.len()));
-        assert_eq!(seconds_on(1000), workload.jobs.iter().map(|job| job.stages.len()).max());
     }
 }

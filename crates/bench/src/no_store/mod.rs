@@ -4,6 +4,7 @@
 //! in which a huge-page tmpfs can be mounted without root, and that mount then ends with it.
 
 mod graph;
+mod replay;
 mod slots;
 
 use std::{
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncWriteExt, process::Command};
 
 pub(crate) use graph::Graph;
+pub(crate) use replay::replay;
 pub(crate) use slots::read_back;
 
 use crate::{
