@@ -105,10 +105,10 @@ leave cores idle. That is probably its worst size.
 with no room for a copy waited for the link. Starting more jobs, which we had done as a favour, made that worse. The
 share of no store with 8 jobs, by how much memory may be pinned when another job starts, one run a figure:
 
-| pinned at most | 35% | 50% | 70% | 85% |
-|---|--:|--:|--:|--:|
-| three copies | 0.47 | 0.54, 0.44 | 0.43 | 0.39 |
-| two copies | 0.71 | 0.65 | 0.69 | |
+| pinned at most | 25% | 35% | 50% | 70% | 85% |
+|---|--:|--:|--:|--:|--:|
+| three copies | 0.53 | 0.47 | 0.54, 0.44 | 0.43 | 0.39 |
+| two copies | | 0.71 | 0.65 | 0.69 | |
 
 So three copies now stop at 50%, and the 1.71 above is too kind to us, perhaps by a sixth. Two copies had room either way.
 
