@@ -224,3 +224,11 @@ simulator could not show it, since its leader's clock skips nothing.
 The core is now told how much time its clock leaves out, and adds that back for widths alone. Not counting the attempts
 that were under way in a stall would have been less code, but one stall would then have made a stage of long tasks
 narrow for good. Test: `tasks_that_ran_in_turn_while_the_leader_was_paused_do_not_widen_their_stage`.
+
+## A reader could be told to try again, and not that the recipe had given other bytes
+
+`a_rebuild_that_differs_is_never_served_...` failed once on an overloaded machine, and then once in 48 runs on two cores.
+The first guess, that spare bandwidth had made the file durable before it was lost, was wrong. A rebuild that is given up
+starts afresh at the client's next try. If the client's patience ran out before that one had failed too, its last error
+said only that the file was being regrown. A wait for a rebuild now names the quarantine of its recipe.
+Test: `a_reader_whose_last_try_meets_a_fresh_rebuild_...`.

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, time::Duration};
 
 use super::{Core, checkpointer::CutState, runs::RunState};
 use crate::{
-    Explanation, FileId, FilePath, JobId, Lineage, LineageStage, Response, Result, StageId, TaskId,
-    graph::File,
+    Explanation, FileId, FilePath, JobId, Lineage, LineageStage, Purpose, Response, Result,
+    StageId, TaskId, graph::File,
 };
 
 /// The most stages that one answer describes.
@@ -151,8 +151,11 @@ impl Core {
             RunState::Dispatched(id) => format!("runs on {}", name(self.runs.attempts[id].session)),
             RunState::Held(held) => self.why_held(task, held.needs_own_checkpoint),
         };
-        let setback =
-            run.setbacks.as_ref().map(|setbacks| format!(" (earlier, {})", setbacks.latest));
+        // A rebuild that was given up starts afresh for the next reader, with no setbacks.
+        let quarantine = self.graph.quarantined.get(&self.recipe_of(task));
+        let setback = run.setbacks.as_ref().map(|setbacks| &setbacks.latest);
+        let setback = setback.or(quarantine.filter(|_| run.purpose == Purpose::Rebuild));
+        let setback = setback.map(|why| format!(" (earlier, {why})"));
         Some(format!("{lost}{} {state}{}", self.describe_task(task), setback.unwrap_or_default()))
     }
 

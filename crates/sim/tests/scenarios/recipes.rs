@@ -1,6 +1,6 @@
 //! Programs that do not give the same bytes twice.
 
-use regrow_core::{ErrorKind, JobState};
+use regrow_core::{ErrorKind, JobState, Request};
 use regrow_sim::{Behaviour, World, stage};
 
 use crate::rig::*;
@@ -38,4 +38,17 @@ fn a_rebuild_that_differs_is_never_served_and_gets_the_survivors_saved() {
     world.kill(lost);
     assert!(world.read(&part("/out", 0)).unwrap_err().message.contains("gave other bytes"));
     assert!(world.stat(&part("/out", 1)).unwrap().durable);
+}
+
+#[test]
+fn a_reader_whose_last_try_meets_a_fresh_rebuild_still_hears_that_the_earlier_ones_differed() {
+    let mut world = World::new(without_cuts());
+    run(&mut world, job_of(Behaviour::Treacherous, 2));
+    let lost = holder(&mut world, &part("/out", 0));
+    world.kill(lost);
+    world.read(&part("/out", 0)).unwrap_err();
+
+    let (path, wait) = (part("/out", 0).parse().unwrap(), WORK.time / 10);
+    let error = world.ask(&Request::Open { path, wait }).unwrap_err();
+    assert!(error.message.contains("gave other bytes"), "{error}");
 }
