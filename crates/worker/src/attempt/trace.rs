@@ -29,6 +29,7 @@ struct Line<'a> {
     attempt: String,
     task: String,
     purpose: &'static str,
+    is_follower: bool,
     inputs: Vec<String>,
     output_sizes: Vec<u64>,
     outcome: &'static str,
@@ -60,6 +61,7 @@ impl Trace {
             attempt: spec.attempt.id.to_string(),
             task: spec.attempt.task.to_string(),
             purpose: purpose_name(spec.attempt.purpose),
+            is_follower: spec.follows.is_some(),
             inputs: inputs.map(|input| input.source.file.id.to_string()).collect(),
             output_sizes: match outcome {
                 Outcome::Succeeded(success) => success.outputs.iter().map(|o| o.size.0).collect(),
