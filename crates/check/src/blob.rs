@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use regrow_core::{ChunkDigests, Content};
+use regrow_core::{CHUNK_SIZE, ChunkDigests, Content};
 use serde::{Deserialize, Serialize};
 
 const WORD: u64 = 8;
@@ -62,8 +62,11 @@ impl Blob {
     }
 
     fn word(&self, index: u64) -> u64 {
-        // One file in four repeats its words, so that compression is exercised too.
-        let run = if self.seed.is_multiple_of(4) { index / 4 } else { index };
+        // One file in four repeats its words, so that compression is exercised too. Half of those
+        // do so only in every other chunk, so that a checkpoint holds chunks of both kinds.
+        let is_even_chunk = (index * WORD / CHUNK_SIZE as u64).is_multiple_of(2);
+        let repeats = self.seed.is_multiple_of(8) || self.seed.is_multiple_of(4) && is_even_chunk;
+        let run = if repeats { index / 4 } else { index };
         if index == 0 { self.seed } else { mix(self.seed.wrapping_add(run)) }
     }
 }

@@ -81,6 +81,7 @@ pub enum Call {
     RemovePrefix { prefix: String },
     Stat { path: String },
     List { prefix: String },
+    ListPage { prefix: String, after: Option<String> },
     Open { path: String },
     Read { path: String, opened: Content, range: Range<u64>, is_remote: bool },
     Submit(Box<Plan>),
@@ -96,13 +97,15 @@ impl Call {
             | Self::Stat { path }
             | Self::Open { path }
             | Self::Read { path, .. } => path,
-            Self::RemovePrefix { prefix } | Self::List { prefix } => prefix,
+            Self::RemovePrefix { prefix }
+            | Self::List { prefix }
+            | Self::ListPage { prefix, .. } => prefix,
             Self::Submit(plan) => &plan.folder,
             Self::Watch { folder } => folder,
         }
     }
 
-    /// `/BUCKET/names/GROUP` or `/BUCKET/jobs/JOB`. No call concerns two such folders.
+    /// `/BUCKET/names/GROUP`, `/BUCKET/jobs/JOB` or `/BUCKET/large/JOB`. No call concerns two such folders.
     pub fn folder(&self) -> &str {
         let subject = self.subject();
         subject.match_indices('/').nth(3).map_or(subject, |(end, _)| &subject[..end])
@@ -118,6 +121,7 @@ pub enum Answer {
     File { id: FileId, content: Content, durable: bool, exposure_us: u64 },
     Opened { id: FileId, content: Content },
     Entries(Vec<(String, u64)>),
+    Page { entries: Vec<(String, u64)>, next: Option<String> },
     Bytes(Content),
     Job(JobState),
     Error(Error),

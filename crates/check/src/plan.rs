@@ -6,14 +6,14 @@ use std::path::Path;
 use rand::{Rng, seq::IndexedRandom};
 use regrow_client::Program;
 use regrow_core::{
-    InputSource, InputSpec, JobSpec, Limits, Mapping, Naming, Recipe, RecipeRef, StageSpec,
+    InputSource, InputSpec, JobSpec, Keep, Limits, Mapping, Naming, Recipe, RecipeRef, StageSpec,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::blob::Blob;
 
 /// About 5 ms of a core.
-const ROUNDS: u64 = 1_000_000;
+pub const ROUNDS: u64 = 1_000_000;
 
 /// A job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +33,10 @@ pub struct Plan {
 pub struct Stage {
     /// Makes its outputs differ from every other stage's.
     pub salt: u64,
+    /// How often the salt is repeated in its arguments.
+    pub salt_copies: usize,
+    /// How long each task works. See [`ROUNDS`].
+    pub rounds: u64,
     /// How it reads the stage before it.
     pub mapping: Mapping,
     /// An earlier stage that all its tasks read too.
@@ -43,8 +47,10 @@ pub struct Stage {
     pub outputs: u32,
     /// The most bytes in one of them.
     pub size_max: u64,
-    /// Whether its outputs have paths, and so outlive the job.
+    /// Whether its outputs have paths.
     pub is_named: bool,
+    /// Whether those paths go when the job ends.
+    pub is_temporary: bool,
     /// Whether its recipe is declared to have no lineage.
     pub no_lineage: bool,
     /// Whether it gives other bytes each time.
@@ -72,12 +78,15 @@ impl Stage {
     pub fn plain(salt: u64, tasks: u32, size_max: u64) -> Self {
         Self {
             salt,
+            salt_copies: 1,
+            rounds: ROUNDS,
             mapping: Mapping::Broadcast,
             side: None,
             tasks,
             outputs: 1,
             size_max,
             is_named: true,
+            is_temporary: false,
             no_lineage: false,
             is_wild: false,
         }
@@ -146,7 +155,8 @@ impl Plan {
             let side = |side| InputSpec { source: of_stage(side), mapping: Mapping::Broadcast };
             let main = InputSpec { source, mapping: stage.mapping };
             let mode = if stage.is_wild { "wild" } else { "steady" };
-            let arguments = format!("{mode} {} {{task}} {} {ROUNDS}", stage.salt, stage.size_max);
+            let salts = vec![stage.salt.to_string(); stage.salt_copies].join(",");
+            let arguments = format!("{mode} {salts} {{task}} {} {}", stage.size_max, stage.rounds);
             StageSpec {
                 name: number.to_string(),
                 recipe: RecipeRef::Inline(Recipe {
@@ -161,7 +171,7 @@ impl Plan {
                     true => Naming::Folder(self.folder_of(number)),
                     false => Naming::Unnamed,
                 },
-                keep: None,
+                keep: stage.is_temporary.then_some(Keep::UntilJobEnds),
                 limits: Limits::default(),
             }
         };

@@ -1,23 +1,25 @@
 //! The program that every task of a check runs:
 //!
 //! ```text
-//! regrow-check-operator steady|wild SALT TASK SIZE_MAX ROUNDS INPUT... -- OUTPUT...
+//! regrow-check-operator steady|wild SALT[,SALT]... TASK SIZE_MAX ROUNDS INPUT... -- OUTPUT...
 //! ```
 //!
 //! It fails unless each input is a whole [`Blob`], works for `ROUNDS`, and writes blobs that follow
 //! from all it was given. When `wild`, it also stirs in the processor's own random numbers, which no
-//! sandbox can pin.
+//! sandbox can pin. The salt is repeated only to make a job's description large.
 
 use std::{fs, hint::black_box};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use regrow_check::blob::{Blob, mix};
 
 fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [mode, salt, task, size_max, rounds, files @ ..] = &arguments[..] else {
+    let [mode, salts, task, size_max, rounds, files @ ..] = &arguments[..] else {
         bail!("too few arguments");
     };
+    let salt = salts.split(',').next().unwrap_or_default();
+    ensure!(salts.split(',').all(|copy| copy == salt), "the salt's copies differ");
     let divide = files.iter().position(|word| word == "--").context("there is no `--`")?;
     let read = |path: &String| {
         Blob::recognize(&fs::read(path)?).with_context(|| format!("{path} holds wrong bytes"))

@@ -98,7 +98,7 @@ fn results(plan: &Plan) -> Option<(String, Vec<Blob>)> {
     (blobs.len() <= 4).then(|| (format!("{}/", plan.folder_of(last)), blobs))
 }
 
-async fn upload_inputs(
+pub(super) async fn upload_inputs(
     client: &Recorded,
     folder: &str,
     random: &mut SmallRng,
@@ -127,7 +127,7 @@ async fn follow(client: &Recorded, plan: &Plan, job: JobId, random: &mut SmallRn
     }
 }
 
-async fn look_at(client: &Recorded, output: &Output, random: &mut SmallRng) {
+pub(super) async fn look_at(client: &Recorded, output: &Output, random: &mut SmallRng) {
     let reading = match output.blob {
         Some(blob) => Reading::draw(random, blob.size),
         // A part of a wild file could not be told from any other bytes.

@@ -2,6 +2,7 @@
 //! They judge nothing, and need only a `client.toml`.
 
 mod jobs;
+mod large;
 mod names;
 mod recorded;
 mod settle;
@@ -9,7 +10,7 @@ mod settle;
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use regrow_client::{Client, Config, Patience};
 use regrow_core::Recipe;
@@ -82,7 +83,8 @@ impl Load {
                 |actor: u64| jobs::submit(self, &client, &recipe, &shelf, random(100 + actor));
             let browse = |actor: u64| jobs::browse(&client, &shelf, random(200 + actor));
             let (submitters, readers) = ((0..submitters).map(submit), (0..readers).map(browse));
-            join3(join_all(names), join_all(submitters), join_all(readers)).await;
+            let large = (!self.doomed).then(|| large::submit(self, &client, &recipe, random(300)));
+            join4(join_all(names), join_all(submitters), join_all(readers), join_all(large)).await;
             Ok(())
         };
         timeout(self.duration, work).await.unwrap_or(Ok(()))

@@ -5,7 +5,8 @@ use std::{ops::Range, time::Duration};
 use rand::Rng;
 use regrow_client::{Client, Result};
 use regrow_core::{
-    ByteCount, Content, FileInfo, FilePath, JobId, JobInfo, Recipe, Request, Response,
+    ByteCount, Content, Entry, FileInfo, FilePath, JobId, JobInfo, Page, Recipe, Request,
+    RequestToken, Response,
 };
 use tokio::{io::AsyncWriteExt, time::sleep};
 
@@ -98,14 +99,33 @@ impl Recorded {
         self.recorder.record(call, self.local.stat(&parse(path)), describe_file).await
     }
 
-    /// One page, which every folder of a run fits in.
+    /// One page, which every folder but a large job's fits in.
     pub(super) async fn list(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
         let work = async {
             let page = self.local.list_page(prefix, None, Request::PAGE_ITEMS_MAX).await?;
-            Ok(page.items.iter().map(|entry| (entry.path.to_string(), entry.size.0)).collect())
+            Ok(describe_entries(&page))
         };
         let describe = |entries: &Vec<_>| Answer::Entries(entries.clone());
         self.recorder.record(Call::List { prefix: prefix.to_owned() }, work, describe).await
+    }
+
+    /// Every page, each as a call of its own, since together they are no snapshot.
+    pub(super) async fn list_all(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
+        let (mut entries, mut after) = (Vec::new(), None);
+        loop {
+            let call = Call::ListPage { prefix: prefix.to_owned(), after: after.clone() };
+            let work = self.local.list_page(prefix, after, Request::PAGE_ITEMS_MAX);
+            let describe = |page: &Page<Entry>| Answer::Page {
+                entries: describe_entries(page),
+                next: page.next.clone(),
+            };
+            let page = self.recorder.record(call, work, describe).await?;
+            entries.extend(describe_entries(&page));
+            after = page.next;
+            if after.is_none() {
+                return Ok(entries);
+            }
+        }
     }
 
     pub(super) async fn read(&self, path: &str, reading: Reading) -> Result<Content> {
@@ -126,15 +146,31 @@ impl Recorded {
         self.recorder.record(Call::Submit(Box::new(plan.clone())), work, describe_job).await
     }
 
+    /// However often this is called with one `token`, the job must start once.
+    pub(super) async fn submit_again(
+        &self,
+        plan: &Plan,
+        recipe: &Recipe,
+        token: RequestToken,
+    ) -> Result<JobInfo> {
+        let request = Request::Submit { token, job: plan.spec(recipe) };
+        self.ask_about_job(Call::Submit(Box::new(plan.clone())), request).await
+    }
+
     /// Describes a job when it ends, or after `wait`.
     pub(super) async fn watch(&self, folder: &str, job: JobId, wait: Duration) -> Result<JobInfo> {
+        let call = Call::Watch { folder: folder.to_owned() };
+        self.ask_about_job(call, Request::WatchJob { job, wait }).await
+    }
+
+    async fn ask_about_job(&self, call: Call, request: Request) -> Result<JobInfo> {
         let work = async {
-            match self.local.call(Request::WatchJob { job, wait }).await? {
+            match self.local.call(request).await? {
                 Response::Job(job) => Ok(*job),
                 other => Err(regrow_core::ErrorKind::Failed.because(format!("got {other:?}"))),
             }
         };
-        self.recorder.record(Call::Watch { folder: folder.to_owned() }, work, describe_job).await
+        self.recorder.record(call, work, describe_job).await
     }
 
     fn client(&self, is_remote: bool) -> &Client {
@@ -149,6 +185,10 @@ fn parse(path: &str) -> FilePath {
 fn describe_file(file: &FileInfo) -> Answer {
     let exposure_us = file.exposure.as_micros() as u64;
     Answer::File { id: file.id, content: file.content, durable: file.durable, exposure_us }
+}
+
+fn describe_entries(page: &Page<Entry>) -> Vec<(String, u64)> {
+    page.items.iter().map(|entry| (entry.path.to_string(), entry.size.0)).collect()
 }
 
 fn describe_job(job: &JobInfo) -> Answer {

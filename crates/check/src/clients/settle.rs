@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use regrow_core::{Error, ErrorKind, JobInfo};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Place, Recorded, recorded::Reading};
+use super::{Place, Recorded, large, recorded::Reading};
 use crate::history::{Call, History, Line, Promise};
 
 /// How long a cluster has to recover once nothing is wrong any more. It is generous because it must
@@ -81,7 +81,11 @@ async fn await_jobs(
 
 async fn read_folder(client: &Recorded, folder: &str, deadline: Instant) -> Result<(), Error> {
     let prefix = format!("{folder}/");
-    for (path, size) in insist(deadline, || client.list(&prefix)).await? {
+    let entries = match folder.split('/').nth(2) {
+        Some(large::FOLDER) => insist(deadline, || client.list_all(&prefix)).await?,
+        _ => insist(deadline, || client.list(&prefix)).await?,
+    };
+    for (path, size) in entries {
         match insist(deadline, || client.read(&path, Reading::whole(size % 2 == 0))).await {
             Err(error) if error.is_retryable() => {
                 return Err(error.kind.because(format!("cannot read {path}: {error}")));

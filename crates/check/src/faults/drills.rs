@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use rand::{SeedableRng, rngs::SmallRng};
-use regrow_core::{ErrorKind, FileInfo, FilePath, Recipe, RecipeState, Request, RequestToken};
+use regrow_core::{
+    ErrorKind, FileInfo, FilePath, Mapping, Recipe, RecipeState, Request, RequestToken,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -12,7 +14,7 @@ use crate::{
     clients::{RECOVERY_LIMIT, insist, upload_operator},
     fuzz,
     history::{Promise, Violation},
-    plan::{Plan, Stage},
+    plan::{Plan, ROUNDS, Stage},
     testbed::{Host, MEMORY, Role, Testbed},
 };
 
@@ -31,6 +33,7 @@ pub(super) async fn run(testbed: &Testbed, seed: u64) -> Result<u32> {
     drills.hostile_bytes(seed).await?;
     drills.change_without_majority().await?;
     drills.refusal().await?;
+    drills.unheard_lanes().await?;
     let mut tries = 0;
     while tries < TRIES_MAX && !drills.quarantine(tries).await? {
         tries += 1;
@@ -127,6 +130,48 @@ impl Drills<'_> {
             self.report(Promise::Refusal.broken(what));
         }
         Ok(())
+    }
+
+    /// Rule 4: lineage is what happened. Workers that are cut off run a wild task and then its reader,
+    /// and are back with that result when the wild task has been saved elsewhere, with other bytes.
+    async fn unheard_lanes(&self) -> Result<()> {
+        let (client, workers) = (&self.testbed.client, self.testbed.role(Role::Worker));
+        let (recipe, lanes) = (self.new_recipe("lanes"), workers.len() as u32);
+        let trial = job("tame-lanes", Stage::plain(0, lanes * 3, 1 << 10));
+        self.run_job(&trial, &recipe, RECOVERY_LIMIT).await?;
+        let short = Stage { rounds: ROUNDS * 150, ..Stage::plain(0, lanes, 1 << 10) };
+        let reader = Stage { mapping: Mapping::OneToOne, rounds: ROUNDS * 500, ..short.clone() };
+        let mut plan = job("lanes", Stage { is_wild: true, ..short });
+        plan.stages.push(reader);
+        let job = client.submit(plan.spec(&recipe)).await?.id;
+        sleep(GLANCE / 50).await;
+        let coordinators = self.testbed.role(Role::Coordinator);
+        let cut = self.testbed.network.lose(&workers[..workers.len() / 2], &coordinators, 100)?;
+        let (outputs, mut made) = (plan.outputs(), Vec::new());
+        for output in &outputs[..workers.len()] {
+            made.push(self.read_once_saved(&output.path).await?);
+        }
+        drop(cut);
+        patiently(|| client.wait_job(job)).await?;
+        for ((task, output), input) in (0..).zip(&outputs[workers.len()..]).zip(made) {
+            let expected = input.map(|input| Blob::derive(0, task, 0, &[input], 1 << 10));
+            if expected.is_none() || self.read_once_saved(&output.path).await? != expected {
+                let what = format!("{} was not made from its input as that is saved", output.path);
+                self.report(Promise::ExactBytes.broken(what));
+            }
+        }
+        Ok(self.testbed.await_nodes().await?)
+    }
+
+    async fn read_once_saved(&self, path: &str) -> Result<Option<Blob>> {
+        let path = path.parse()?;
+        let read = || async {
+            self.testbed.client.read(&path).await.map_err(|error| match error.kind {
+                ErrorKind::NotFound => ErrorKind::TryAgain.because(error.to_string()),
+                _ => error,
+            })
+        };
+        Ok(Blob::recognize(&patiently(read).await?))
     }
 
     /// Rules 5 and 6. A recipe passes its trial and then turns wild, while nothing can be made

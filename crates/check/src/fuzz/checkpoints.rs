@@ -8,7 +8,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt,
     aws::{AmazonS3, AmazonS3Builder},
 };
-use rand::{Rng, rngs::SmallRng};
+use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use regrow_core::{ByteRate, CHUNK_SIZE, ChunkDigests, ClusterId, Epoch, ObjectId};
 use regrow_durable::{
     Checkpoints, Compression, MemoryFile, Target,
@@ -19,6 +19,10 @@ use tempfile::TempDir;
 
 use super::arbitrary::{arbitrary, mutate};
 use crate::blob::Blob;
+
+const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
+/// A zstd block that is not the last, and repeats one byte 128 Ki times.
+const ZSTD_RUN: [u8; 4] = [0x02, 0x00, 0x10, 0xaa];
 
 /// A durable service that holds one object at a time.
 pub(super) struct Storage {
@@ -61,7 +65,7 @@ impl Storage {
 
     async fn try_case(&self, random: &mut SmallRng, object: ObjectId) -> Result<()> {
         let size = random.random_range(0..if random.clone().random() { 600 << 10 } else { 200 });
-        let bytes = Blob { seed: random.random_range(0..2), size }.bytes();
+        let bytes = Blob { seed: *[0, 1, 4].choose(random).unwrap_or(&0), size }.bytes();
         let digests = Arc::new(ChunkDigests::of(&bytes));
         let (content, chunks) = (digests.content(), digests.chunks.len() as u64);
         let file = MemoryFile { bytes: bytes.clone().into(), digests };
@@ -72,10 +76,11 @@ impl Storage {
         let original = self.s3.get(&key).await?.bytes().await?;
         for _ in 0..20 {
             let (mut stored, mut checkpoint, mut content) = (original.to_vec(), written, content);
-            match random.random_range(0..8) {
+            match random.random_range(0..11) {
                 0 => checkpoint.offset = arbitrary(random, 2),
                 1 => checkpoint.length = arbitrary(random, 2),
                 2 => (content.size, checkpoint.length) = arbitrary(random, 1),
+                3..6 => forge_frame(random, &mut stored),
                 _ => mutate(random, &mut stored),
             }
             self.s3.put(&key, stored.into()).await?;
@@ -90,5 +95,40 @@ impl Storage {
             }
         }
         Ok(self.s3.delete(&key).await?)
+    }
+}
+
+/// Damages the first chunk's zstd frame and keeps every length, so that the decoder gets to see it:
+/// a header that claims any size or window, blocks that expand to gigabytes, or changed bytes.
+fn forge_frame(random: &mut SmallRng, stored: &mut [u8]) {
+    let Some((&mut ZSTD_MAGIC, frame)) = stored.split_first_chunk_mut() else { return };
+    let runs = ZSTD_RUN.repeat(1 << random.random_range(0..15));
+    let (at, forged) = match random.random_range(0..4) {
+        // The size takes eight bytes, and then the window is the same or has a byte of its own.
+        0 => (0, [&[0xe0][..], &arbitrary::<u64>(random, 1).to_le_bytes(), &runs].concat()),
+        1 => (0, [&[0x00, random.random()][..], &runs].concat()),
+        2 => (random.random_range(0..200), random.random::<[u8; 2]>().to_vec()),
+        _ => (random.random_range(0..=frame.len()), random.random::<[u8; 8]>().to_vec()),
+    };
+    frame.iter_mut().skip(at).zip(forged).for_each(|(byte, forged)| *byte = forged);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn checkpoints_of_blobs_hold_compressed_chunks_and_plain_ones_and_both() {
+        let storage = Storage::start().await.unwrap();
+        let mut shares = Vec::new();
+        for (sequence, seed) in (0..).zip([0, 4, 1]) {
+            let bytes = Blob { seed, size: 2 * CHUNK_SIZE as u64 }.bytes();
+            let digests = Arc::new(ChunkDigests::of(&bytes));
+            let files = vec![MemoryFile { bytes: bytes.into(), digests }];
+            let object = ObjectId { epoch: Epoch(1), sequence };
+            let written = storage.checkpoints.write(object, files, Compression::LinkIsShort).await;
+            shares.push(written.unwrap()[0].length.0 / CHUNK_SIZE as u64);
+        }
+        assert_eq!(shares, [0, 1, 2]);
     }
 }

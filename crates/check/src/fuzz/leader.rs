@@ -1,13 +1,17 @@
 //! Hostile but well-formed requests and reports, straight into the leader's core. Workers answer
 //! their commands, truthfully or not, so that the hostile messages meet a core with work under way.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    time::Duration,
+};
 
 use rand::{Rng, rngs::SmallRng};
 use regrow_core::{
-    Action, AttemptResult, ByteCount, ByteRate, Checkpoint, ClusterId, Command, Content, Core,
-    Digest, Epoch, Event, Hello, JobSpec, Keep, Limits, MemoryStore, Outcome, Recipe, RecipeRef,
-    Report, Request, RequestId, Response, SessionId, Settings, Success, WorkerInfo, policy,
+    Action, AttemptId, AttemptResult, ByteCount, ByteRate, Checkpoint, ClusterId, Command, Content,
+    Core, Digest, Epoch, Event, FileRef, Hello, JobSpec, Keep, Limits, MemoryStore, Outcome,
+    Recipe, RecipeRef, Report, Request, RequestId, Response, SessionId, Settings, Success,
+    WorkerInfo, policy,
 };
 use serde::de::DeserializeOwned;
 
@@ -26,6 +30,8 @@ struct World<'a> {
     elapsed: Duration,
     numbers: u64,
     sessions: Vec<SessionId>,
+    /// What each attempt that was sent is to write.
+    outputs: HashMap<AttemptId, Vec<FileRef>>,
     /// What the core has caused, and is yet to hear of.
     due: VecDeque<Event>,
 }
@@ -50,8 +56,19 @@ impl<'a> World<'a> {
         let store = MemoryStore::default();
         store.apply(Core::create(ClusterId(1), &settings));
         let (core, epoch) = (recover(&store, Epoch(1)), Epoch(1));
-        let (elapsed, sessions, due) = Default::default();
-        Self { random, are_workers_hostile, store, core, epoch, elapsed, numbers: 0, sessions, due }
+        let (elapsed, numbers, sessions, outputs, due) = Default::default();
+        Self {
+            random,
+            are_workers_hostile,
+            store,
+            core,
+            epoch,
+            elapsed,
+            numbers,
+            sessions,
+            outputs,
+            due,
+        }
     }
 
     fn step(&mut self) {
@@ -164,13 +181,16 @@ impl<'a> World<'a> {
         let content = Content { size: ByteCount::kib(500), digest: Digest([0; 16]) };
         Some(match command {
             Command::Run(task) => {
+                let file = |output| FileRef { id: task.attempt.task.output(output), content };
+                self.outputs.insert(task.attempt.id, (0..task.outputs).map(file).collect());
+                let followed = task.follows.and_then(|it| self.outputs.get(&it.attempt).cloned());
                 let success = Success {
                     outputs: vec![self.said(content); task.outputs as usize],
                     waited: self.said(Duration::ZERO),
                     run_time: self.said(Duration::from_secs(1)),
                     runtime: self.said(None),
                     repeatable: self.said(true),
-                    unsaved_inputs: self.said(Vec::new()),
+                    unsaved_inputs: self.said(followed.unwrap_or_default()),
                 };
                 let outcome = self.said(Outcome::Succeeded(success));
                 let purpose = self.said(task.attempt.purpose);
@@ -191,7 +211,7 @@ impl<'a> World<'a> {
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;
-    use regrow_core::{AttemptId, AttemptKey, Purpose, RequestToken, StageId, TaskId};
+    use regrow_core::{AttemptKey, Purpose, RequestToken, StageId, TaskId};
 
     use super::*;
     use crate::plan::Stage;

@@ -64,6 +64,15 @@ pub(super) const BUGS: &[Bug] = &[
         }],
     },
     Bug {
+        name: "save-a-follower-that-read-other-bytes",
+        breaks: &[Promise::ExactBytes],
+        edits: &[Edit {
+            file: "crates/core/src/leader/results.rs",
+            old: "&& success.unsaved_inputs.iter().all(|input| self.graph.is_committed(input))",
+            new: "",
+        }],
+    },
+    Bug {
         name: "collect-a-needed-checkpoint",
         breaks: &[Promise::Recovers, Promise::NoCrash, Promise::JobsSucceed],
         edits: &[Edit {

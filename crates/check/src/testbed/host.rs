@@ -57,6 +57,8 @@ pub struct Host {
     pub name: String,
     /// What it is for.
     pub role: Role,
+    /// Counts the hosts of its role.
+    pub(super) number: usize,
     /// Its rack.
     pub rack: usize,
     /// Its disk.
@@ -88,6 +90,7 @@ impl Host {
         let proxy = carries_files.then(|| Proxy::start(&port, PUBLIC_PORT, PROXIED_PORT));
         Ok(Self {
             role,
+            number,
             rack: number % RACKS,
             disk: Disk::mount(dir.join(&name))?,
             pid: Arc::default(),

@@ -165,6 +165,7 @@ impl Testbed {
         let trace = text(&self.place.history.join(name).with_extension("trace"));
         let (coordinators, advertise) = (clients.coordinators.clone(), host.address());
         let (memory, rate) = (MEMORY.to_string(), settings().durable_rate.to_string());
+        let slots = if host.number.is_multiple_of(2) { 1 } else { 3 };
         let endpoint = self.hosts[RACKS].address();
         let mut config =
             toml::toml! { name = name listen = listen dir = dir token_file = token_file };
@@ -177,7 +178,7 @@ impl Testbed {
                 advertise = advertise
                 coordinators = coordinators
                 memory = memory
-                slots = 1
+                slots = slots
                 trace_file = trace
                 durable = { endpoint = endpoint }
             },

@@ -23,6 +23,8 @@ use crate::history::{Promise, Violation};
 pub struct Audit {
     tasks_audited: u64,
     tasks_held: u64,
+    /// Saved from an attempt that was sent before its input was written.
+    tasks_followed: u64,
     tasks_rebuilt: u64,
     worst_exposure_over_budget: f64,
 }
@@ -34,6 +36,8 @@ struct Attempt {
     inputs: Vec<String>,
     output_sizes: Vec<u64>,
     run_us: u64,
+    #[serde(default)]
+    is_follower: bool,
 }
 
 /// What one leader is known to have done since a worker last joined it.
@@ -99,6 +103,7 @@ impl Audit {
             let share = exposure_us as f64 / settings.budget.as_micros() as f64;
             self.tasks_audited += 1;
             self.tasks_held += u64::from(!held.is_zero());
+            self.tasks_followed += u64::from(attempt.is_follower);
             self.worst_exposure_over_budget = self.worst_exposure_over_budget.max(share);
             if share > 1.0 {
                 let what = format!("task {task} was saved with an exposure of {exposure_us} us");

@@ -1,14 +1,16 @@
 //! Checks one job's folder. Each of its paths is written once and removed at most once, so no search
 //! is needed: a file must be there from when it or a sibling was first seen until its removal is
 //! asked for, must be gone once that is answered, and must hold the bytes that the plan implies.
+//! For a temporary file, the job's end is that removal.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use regrow_core::{Content, ErrorKind};
 
 use crate::{
     blob::{Blob, content_of},
     history::{Answer, Call, NEVER, Operation, Promise, Time, Violation},
+    plan::Stage,
 };
 
 /// Files that are saved together: one task's outputs, or one upload.
@@ -24,6 +26,7 @@ struct File {
     /// That of its blob, or for a wild file the first that was seen.
     content: Option<Content>,
     has_lineage: bool,
+    is_temporary: bool,
     removal_asked: Time,
     removal_answered: Time,
 }
@@ -32,6 +35,7 @@ type Files = BTreeMap<String, File>;
 
 pub(super) fn check(operations: &[&Operation]) -> Vec<Violation> {
     let mut files = expected_files(operations);
+    date_the_end(operations, &mut files);
     let mut saved_by: HashMap<Commit, Time> = HashMap::new();
     for operation in operations {
         let seen = sightings(operation, &files).into_iter().filter(|(_, is_there)| *is_there);
@@ -51,20 +55,28 @@ pub(super) fn check(operations: &[&Operation]) -> Vec<Violation> {
 
 fn expected_files(operations: &[&Operation]) -> Files {
     let mut files = Files::new();
-    let mut expect = |path: String, commit, blob, has_lineage| {
+    let mut expect = |path: String, commit, blob, has_lineage, is_temporary| {
         let (removal_asked, removal_answered) = (NEVER, NEVER);
-        let file =
-            File { commit, blob, content: None, has_lineage, removal_asked, removal_answered };
+        let file = File {
+            commit,
+            blob,
+            content: None,
+            has_lineage,
+            is_temporary,
+            removal_asked,
+            removal_answered,
+        };
         files.insert(path, file);
     };
     for operation in operations {
         match &operation.call {
             Call::Put { path, blob } => {
-                expect(path.clone(), Commit::Upload(*blob), Some(*blob), false)
+                expect(path.clone(), Commit::Upload(*blob), Some(*blob), false, false)
             }
             Call::Submit(plan) => plan.outputs().into_iter().for_each(|output| {
-                let has_lineage = !plan.stages[output.task.0].no_lineage;
-                expect(output.path, Commit::Task(output.task), output.blob, has_lineage);
+                let Stage { no_lineage, is_temporary, .. } = plan.stages[output.task.0];
+                let commit = Commit::Task(output.task);
+                expect(output.path, commit, output.blob, !no_lineage, is_temporary);
             }),
             _ => {}
         }
@@ -81,6 +93,23 @@ fn expected_files(operations: &[&Operation]) -> Files {
     files
 }
 
+/// A job had not ended while one of its lasting outputs was still to come, and had once it was seen
+/// to have succeeded.
+fn date_the_end(operations: &[&Operation], files: &mut Files) {
+    let shows_work_left = |operation: &&&Operation| {
+        sightings(operation, files).iter().any(|&(file, is_there)| {
+            let is_lasting = !file.is_temporary && operation.returned < file.removal_asked;
+            !is_there && is_lasting && matches!(file.commit, Commit::Task(_))
+        })
+    };
+    let after = operations.iter().filter(shows_work_left).map(|it| it.sent).max().unwrap_or(0);
+    let by = operations.iter().filter(|it| it.shows_success()).map(|it| it.returned).min();
+    for file in files.values_mut().filter(|file| file.is_temporary) {
+        file.removal_asked = file.removal_asked.min(after);
+        file.removal_answered = file.removal_answered.min(by.unwrap_or(NEVER));
+    }
+}
+
 /// The files of which an answer says that they are there, or that they are not. A job's success says
 /// that all its outputs have been.
 fn sightings<'a>(operation: &Operation, files: &'a Files) -> Vec<(&'a File, bool)> {
@@ -89,9 +118,10 @@ fn sightings<'a>(operation: &Operation, files: &'a Files) -> Vec<(&'a File, bool
     match &operation.answer {
         Some(Answer::File { .. } | Answer::Opened { .. }) => just(true),
         Some(Answer::Error(error)) if error.kind == ErrorKind::NotFound => just(false),
-        Some(Answer::Entries(entries)) => {
-            let covered = files.iter().filter(|(path, _)| path.starts_with(subject));
-            covered.map(|(path, file)| (file, entries.iter().any(|it| it.0 == *path))).collect()
+        Some(Answer::Entries(entries) | Answer::Page { entries, .. }) => {
+            let listed: HashSet<&String> = entries.iter().map(|entry| &entry.0).collect();
+            let covered = files.iter().filter(|(path, _)| is_covered(operation, path));
+            covered.map(|(path, file)| (file, listed.contains(path))).collect()
         }
         _ if operation.shows_success() => {
             let outputs = files.values().filter(|file| matches!(file.commit, Commit::Task(_)));
@@ -99,6 +129,15 @@ fn sightings<'a>(operation: &Operation, files: &'a Files) -> Vec<(&'a File, bool
         }
         _ => Vec::new(),
     }
+}
+
+/// Whether a listing would have shown `path`, had it been there.
+fn is_covered(listing: &Operation, path: &String) -> bool {
+    let is_too_early =
+        matches!(&listing.call, Call::ListPage { after: Some(after), .. } if path <= after);
+    let is_too_late =
+        matches!(&listing.answer, Some(Answer::Page { next: Some(next), .. }) if path > next);
+    path.starts_with(listing.call.subject()) && !is_too_early && !is_too_late
 }
 
 fn check_presence(
@@ -110,13 +149,13 @@ fn check_presence(
         return Some(Promise::Linearizable);
     }
     let sightings = sightings(operation, files);
+    let there: HashSet<Commit> = sightings.iter().filter(|it| it.1).map(|it| it.0.commit).collect();
     sightings.iter().filter(|_| !operation.shows_success()).find_map(|&(file, is_there)| {
-        let is_sibling_there = || sightings.iter().any(|it| it.1 && it.0.commit == file.commit);
         if is_there {
             (file.removal_answered < operation.sent).then_some(Promise::Linearizable)
         } else if file.removal_asked <= operation.returned {
             None
-        } else if is_sibling_there() {
+        } else if there.contains(&file.commit) {
             Some(Promise::AllOrNone)
         } else {
             let was_saved = saved_by.get(&file.commit).is_some_and(|&by| by < operation.sent);
@@ -127,9 +166,10 @@ fn check_presence(
 
 fn check_bytes(operation: &Operation, files: &mut Files) -> Option<Promise> {
     let answer = operation.answer.as_ref()?;
-    if let Answer::Entries(entries) = answer {
+    if let Answer::Entries(entries) | Answer::Page { entries, .. } = answer {
         let fits = |(path, size): &(String, u64)| {
-            files.get(path).is_some_and(|file| file.blob.is_none_or(|blob| blob.size == *size))
+            let file = files.get(path).filter(|_| is_covered(operation, path));
+            file.is_some_and(|file| file.blob.is_none_or(|blob| blob.size == *size))
         };
         return (!entries.iter().all(fits)).then_some(Promise::ExactBytes);
     }

@@ -133,6 +133,44 @@ fn a_finished_jobs_files_are_there_until_they_are_removed_and_not_after() {
 }
 
 #[test]
+fn a_page_must_hold_the_saved_files_between_its_two_ends_and_no_others() {
+    let (submit, files) = job();
+    let [first, second] = files.map(|(path, blob)| (path, blob.size));
+    let page = |after: Option<&String>, entries: &[&(String, u64)], next: Option<&String>| {
+        let call = Call::ListPage { prefix: "/b/jobs/j/".into(), after: after.cloned() };
+        let (entries, next) = (entries.iter().copied().cloned().collect(), next.cloned());
+        let succeeded = (0, 1, submit.clone(), Answer::Job(JobState::Succeeded));
+        broken(vec![succeeded, (2, 3, call, Answer::Page { entries, next })])
+    };
+    assert_eq!(page(None, &[&first], Some(&first.0)), []);
+    assert_eq!(page(Some(&first.0), &[&second], None), []);
+    assert_eq!(page(None, &[&first], None), [Promise::AllOrNone]);
+    assert_eq!(page(Some(&first.0), &[], None), [Promise::NothingLost]);
+    assert_eq!(page(Some(&first.0), &[&first, &second], None), [Promise::ExactBytes]);
+}
+
+#[test]
+fn a_temporary_file_stays_while_its_job_has_work_left_and_is_gone_when_that_has_ended() {
+    let stages = vec![Stage { is_temporary: true, ..Stage::plain(1, 1, 9) }, Stage::plain(2, 1, 9)];
+    let plan = Plan { folder: "/b/jobs/j".into(), source: String::new(), inputs: vec![], stages };
+    let [temporary, lasting] = [0, 1].map(|at| plan.outputs()[at].clone());
+    let (there, gone) = (file(temporary.blob.unwrap()), error(ErrorKind::NotFound));
+    let seen = |at, answer: &Answer| {
+        broken(vec![
+            (0, 1, Call::Submit(Box::new(plan.clone())), Answer::Job(JobState::Running)),
+            (2, 3, stat(&temporary.path), there.clone()),
+            (10, 11, stat(&lasting.path), gone.clone()),
+            (20, 21, Call::Watch { folder: plan.folder.clone() }, Answer::Job(JobState::Succeeded)),
+            (at, at + 1, stat(&temporary.path), answer.clone()),
+        ])
+    };
+    assert_eq!(seen(5, &gone), [Promise::NothingLost]);
+    assert_eq!(seen(15, &gone), []);
+    assert_eq!(seen(15, &there), []);
+    assert_eq!(seen(25, &there), [Promise::Linearizable]);
+}
+
+#[test]
 fn a_history_that_was_never_read_back_does_not_pass() {
     let verdict = judge(&History::default(), &settings());
     assert_eq!(verdict.violations[0].promise, Promise::Recovers);
