@@ -4,7 +4,10 @@ use std::mem;
 
 use regrow_core::{Event, FileId};
 
-use crate::{World, worker::WorkerId};
+use crate::{
+    World,
+    worker::{Worker, WorkerId},
+};
 
 impl World {
     /// Every worker, whether it is up or not.
@@ -66,10 +69,29 @@ impl World {
         self[worker].is_cut_off = true;
     }
 
+    /// Lets nothing of a worker's reach the leader until [`Self::heal`]. It still gets commands.
+    pub fn mute(&mut self, worker: WorkerId) {
+        self.trace(|| format!("{worker} is not heard"));
+        self[worker].is_mute = true;
+    }
+
+    /// Lets nothing of the leader's reach a worker until [`Self::heal`]. It is still heard.
+    pub fn deafen(&mut self, worker: WorkerId) {
+        self.trace(|| format!("{worker} hears nothing"));
+        self[worker].is_deaf = true;
+    }
+
+    /// Makes every copy that a worker sends fail its digest until [`Self::heal`]. Its session is sound.
+    pub fn garble(&mut self, worker: WorkerId) {
+        self.trace(|| format!("{worker} sends corrupt bytes"));
+        self[worker].is_garbling = true;
+    }
+
     /// Wakes and reconnects a worker. All that was held up now happens, in order.
     pub fn heal(&mut self, worker: WorkerId) {
         self.trace(|| format!("{worker} is healed"));
-        (self[worker].is_paused, self[worker].is_cut_off) = (false, false);
+        let Worker { is_paused, is_cut_off, is_mute, is_deaf, is_garbling, .. } = &mut self[worker];
+        [*is_paused, *is_cut_off, *is_mute, *is_deaf, *is_garbling] = [false; 5];
         for (epoch, event) in mem::take(&mut self[worker].unsent) {
             self.send_to_leader(worker, epoch, event);
         }

@@ -29,6 +29,8 @@ struct Run {
     task_bytes_max: ByteCount,
     allows_treachery: bool,
     faults: u32,
+    /// Faults that leave a worker partly within reach, on top of the others.
+    partial_faults: u32,
 }
 
 type Harm = fn(&mut World, WorkerId);
@@ -38,6 +40,7 @@ enum Step {
     Act,
     Send(Box<Request>),
     Fault,
+    PartialFault,
     Restart(WorkerId),
     Heal(WorkerId),
     HealDurable,
@@ -53,8 +56,17 @@ pub fn run(seed: u64, is_traced: bool) -> History {
     let world = World::new(config);
     world.trace(|| format!("{:?}", world.config));
     let (steps, clients) = Default::default();
-    let faults = pick(&mut random, &[0, 3, 10, 19, 60]);
-    let mut run = Run { world, random, steps, clients, task_bytes_max, allows_treachery, faults };
+    let (faults, partial_faults) = pick(&mut random, &[(0, 0), (3, 3), (10, 9), (19, 0), (60, 20)]);
+    let mut run = Run {
+        world,
+        random,
+        steps,
+        clients,
+        task_bytes_max,
+        allows_treachery,
+        faults,
+        partial_faults,
+    };
     run.wreak_havoc();
     run.check_jobs();
     run.check_files();
@@ -107,6 +119,7 @@ impl Run {
         let span = Duration::from_secs(pick(&mut self.random, &[2, 10, 30, 90]));
         (0..self.random.random_range(20..400)).for_each(|_| self.within(span, Step::Act));
         (0..self.faults).for_each(|_| self.within(span, Step::Fault));
+        (0..self.partial_faults).for_each(|_| self.within(span, Step::PartialFault));
         while self.steps.next_time().is_some() || !self.clients.pending.is_empty() {
             let limit = self.steps.next_time().unwrap_or(Duration::MAX);
             if let Some((id, answer)) = self.world.next_answer(limit) {
@@ -128,6 +141,7 @@ impl Run {
             Step::Act => self.act(),
             Step::Send(request) => self.send(*request),
             Step::Fault => self.cause_fault(),
+            Step::PartialFault => self.cause_partial_fault(),
             Step::Restart(worker) if self.world.is_running(worker) => {}
             Step::Restart(worker) => self.world.restart(worker),
             Step::Heal(worker) => self.world.heal(worker),
@@ -135,7 +149,8 @@ impl Run {
         }
     }
 
-    fn cause_fault(&mut self) {
+    /// How long a fault lasts, one worker, and the workers that are struck with it.
+    fn draw_outage(&mut self) -> (Duration, WorkerId, Vec<WorkerId>) {
         let outage = Duration::from_millis(pick(&mut self.random, &[20, 200, 2000, 15_000]));
         let one = WorkerId(self.random.random_range(0..self.world.config.workers));
         let victims = match self.random.random_range(0..6) {
@@ -143,6 +158,20 @@ impl Run {
             1 | 2 => self.world.rack(one.0 / self.world.config.rack_size),
             _ => vec![one],
         };
+        (outage, one, victims)
+    }
+
+    fn cause_partial_fault(&mut self) {
+        let (outage, _, victims) = self.draw_outage();
+        let harm = pick::<Harm>(&mut self.random, &[World::mute, World::deafen, World::garble]);
+        for victim in victims {
+            harm(&mut self.world, victim);
+            self.within(outage, Step::Heal(victim));
+        }
+    }
+
+    fn cause_fault(&mut self) {
+        let (outage, one, victims) = self.draw_outage();
         let (harm, cure): (Harm, Cure) = match self.random.random_range(0..12) {
             0 | 1 => (World::kill, Step::Restart),
             2 => (World::power_off, Step::Restart),

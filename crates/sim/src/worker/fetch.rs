@@ -14,7 +14,9 @@ impl World {
     /// Whether one of the source's holders would send the file now.
     pub(super) fn is_served(&self, source: &Source) -> bool {
         let mut holders = source.holders.iter().map(|peer| &self[WorkerId::of(peer)]);
-        holders.any(|holder| holder.is_reachable() && holder.memory.keeps(&source.file))
+        holders.any(|holder| {
+            holder.is_reachable() && !holder.is_garbling && holder.memory.keeps(&source.file)
+        })
     }
 
     pub(super) fn can_receive(&self, id: WorkerId, source: &Source) -> bool {

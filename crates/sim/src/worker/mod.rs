@@ -44,6 +44,9 @@ pub struct Worker {
     pub(crate) is_running: bool,
     pub(crate) is_paused: bool,
     pub(crate) is_cut_off: bool,
+    pub(crate) is_mute: bool,
+    pub(crate) is_deaf: bool,
+    pub(crate) is_garbling: bool,
     /// What waits for the end of a pause or a partition.
     pub(crate) postponed: Vec<Event>,
     pub(crate) unsent: Vec<(Epoch, regrow_core::Event)>,
@@ -99,6 +102,9 @@ impl Worker {
             is_running: false,
             is_paused: false,
             is_cut_off: false,
+            is_mute: false,
+            is_deaf: false,
+            is_garbling: false,
             postponed: Vec::new(),
             unsent: Vec::new(),
             session: None,
@@ -144,11 +150,12 @@ impl World {
         if worker.life != life {
             return;
         }
-        let needs_network = matches!(
-            event,
-            Event::Command(..) | Event::SessionBroken(_) | Event::Transferred { .. }
-        );
-        if worker.is_paused || worker.is_cut_off && needs_network {
+        let is_from_leader = matches!(event, Event::Command(..) | Event::SessionBroken(_));
+        let needs_network = is_from_leader || matches!(event, Event::Transferred { .. });
+        if worker.is_paused
+            || worker.is_cut_off && needs_network
+            || worker.is_deaf && is_from_leader
+        {
             return worker.postponed.push(event);
         }
         match event {

@@ -40,7 +40,7 @@ pub(super) fn outputs_of(result: &AttemptResult) -> impl Iterator<Item = FileRef
 
 impl World {
     pub(crate) fn send_to_leader(&mut self, id: WorkerId, epoch: Epoch, event: regrow_core::Event) {
-        if self[id].is_cut_off {
+        if self[id].is_cut_off || self[id].is_mute {
             return self[id].unsent.push((epoch, event));
         }
         self[id].last_up = self[id].last_up.max(self.now + self.latency());
@@ -68,7 +68,8 @@ impl World {
     }
 
     pub(super) fn connect(&mut self, id: WorkerId) {
-        let (session, is_cut_off) = (SessionId(self.next_number()), self[id].is_cut_off);
+        let session = SessionId(self.next_number());
+        let is_cut_off = self[id].is_cut_off || self[id].is_mute || self[id].is_deaf;
         let Some(leader) = self.leader.as_mut().filter(|_| !is_cut_off) else {
             return self.connect_soon(id);
         };
