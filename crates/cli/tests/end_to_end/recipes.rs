@@ -1,5 +1,7 @@
 //! Trials: when they are paid for, what they refuse, and what they must not.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 
 use crate::harness::{Ended, Site, finish};
@@ -16,9 +18,9 @@ fn add(site: &Site, flags: &str, command: &[&str]) -> Ended {
     finish(site.command(&format!("recipe add {flags} --")).args(command))
 }
 
-#[test]
-fn a_recipe_is_tried_once_for_all_its_tasks_stages_jobs_and_parameters() {
-    let site = Site::up("--trace");
+/// Runs twenty tasks of one recipe, and gives the attempts that were trials and those that were not.
+fn attempts_of_twenty_tasks(slots: u32) -> [Vec<Value>; 2] {
+    let site = Site::up(&format!("--trace --slots {slots}"));
     let command = json!(["bash", "-o", "pipefail", "-c", "echo $0 {task} > {out}"]);
     let stage = |day: u32| {
         let (name, output) = (format!("day {day}"), format!("/b/{day}"));
@@ -29,7 +31,20 @@ fn a_recipe_is_tried_once_for_all_its_tasks_stages_jobs_and_parameters() {
     site.up_again();
     submit(&site, json!([stage(4), stage(5)])).succeeds();
     assert_eq!(site.text("/b/5/part-00003"), "5 3\n");
-    assert_eq!((site.attempts("trial").len(), site.attempts("first").len()), (1, 19));
+    [site.attempts("trial"), site.attempts("first")]
+}
+
+#[test]
+fn a_recipe_is_tried_once_for_all_its_tasks_stages_jobs_and_parameters() {
+    // No attempt waits for a slot here, so none has a reason to be made twice.
+    let [trials, others] = attempts_of_twenty_tasks(12);
+    assert_eq!((trials.len(), others.len()), (1, 19));
+
+    // One that waits may be recalled just as it begins, and its task then runs elsewhere too.
+    let [trials, others] = attempts_of_twenty_tasks(1);
+    let tasks: BTreeSet<_> = others.iter().map(|attempt| attempt["task"].to_string()).collect();
+    assert_eq!((trials.len(), tasks.len()), (1, 19));
+    assert!(!tasks.contains(&trials[0]["task"].to_string()));
 }
 
 #[test]
