@@ -11,11 +11,13 @@ use std::{
     time::Duration,
 };
 
+use regrow_core::ByteCount;
+
 use crate::{
     Error, Exit, Spec,
     error::Context,
     launcher,
-    wire::{self, Ended, Ready, Request, Shape},
+    wire::{self, News, Ready, Request, Shape},
 };
 
 /// Launchers kept by one sandbox. Each is two idle processes and a few mounts.
@@ -77,7 +79,7 @@ impl Sandbox {
         launcher.busy = true;
         wire::send(&launcher.socket, &Request::Run(Box::new(spec.clone())))
             .context("reach the launcher")?;
-        Ok(Running { launcher })
+        Ok(Running { launcher, wanted_room: None })
     }
 
     /// Runs a task to its end.
@@ -106,10 +108,11 @@ impl Sandbox {
 
 /// A task that has been started. Dropping it kills the task and waits until it is gone.
 ///
-/// Its descriptor becomes readable when the task has ended.
+/// Its descriptor becomes readable when the task has ended, or wants room.
 #[derive(Debug)]
 pub struct Running<'sandbox> {
     launcher: &'sandbox mut Launcher,
+    wanted_room: Option<ByteCount>,
 }
 
 impl Running<'_> {
@@ -119,10 +122,12 @@ impl Running<'_> {
             if let Some(exit) = self.wait_for(PATIENCE)? {
                 return Ok(exit);
             }
+            self.grant_room();
         }
     }
 
-    /// Waits for the end, or for at most `patience`. The end is returned only once.
+    /// Waits for the end, or until the task wants room, or for at most `patience`. The end is
+    /// returned only once.
     pub fn wait_for(&mut self, patience: Duration) -> Result<Option<Exit>, Error> {
         if !self.launcher.busy {
             return Err(Error::Host("the task has already ended".into()));
@@ -130,9 +135,29 @@ impl Running<'_> {
         if !wire::is_readable(&self.launcher.socket, patience)? {
             return Ok(None);
         }
-        let ended: Ended = wire::receive(&self.launcher.socket).context("hear the launcher")?;
-        self.launcher.busy = false;
-        ended.map(Some).map_err(Error::Host)
+        match wire::receive(&self.launcher.socket).context("hear the launcher")? {
+            News::WantsRoom(bytes) => {
+                self.wanted_room = Some(bytes);
+                Ok(None)
+            }
+            News::Ended(ended) => {
+                self.launcher.busy = false;
+                ended.map(Some).map_err(Error::Host)
+            }
+        }
+    }
+
+    /// What the task is about to write beyond its [`Spec::room`], if waiting has found it so. It is
+    /// as if paused until [`Self::grant_room`].
+    pub fn wanted_room(&self) -> Option<ByteCount> {
+        self.wanted_room
+    }
+
+    /// Lets the write of [`Self::wanted_room`] go ahead, if there is one.
+    pub fn grant_room(&mut self) {
+        if self.wanted_room.take().is_some() {
+            self.tell(&Request::GrantRoom);
+        }
     }
 
     /// Ends the task. Waiting then gives [`crate::Status::Killed`], unless it had ended already.
@@ -166,7 +191,11 @@ impl Drop for Running<'_> {
     fn drop(&mut self) {
         if self.launcher.busy {
             self.kill();
-            let _ = self.wait_for(PATIENCE);
+            self.wanted_room = None;
+            // It may have asked for room just before it was killed.
+            if self.wait_for(PATIENCE).is_ok() && self.wanted_room.is_some() {
+                let _ = self.wait_for(PATIENCE);
+            }
         }
     }
 }

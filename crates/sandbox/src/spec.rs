@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, path::PathBuf, time::Duration};
 
+use regrow_core::ByteCount;
 use serde::{Deserialize, Serialize};
 
 use crate::{Limits, Pins, RuntimeUse};
@@ -43,6 +44,9 @@ pub struct Spec {
     pub limits: Limits,
     /// With `None` the task is shut off but not repeatable, and runs with no tracer.
     pub pins: Option<Pins>,
+    /// What a pinned task's large writes may add to its files before it must ask for room: see
+    /// [`crate::Running::wanted_room`]. With `None` it never asks.
+    pub room: Option<ByteCount>,
 }
 
 impl Spec {
@@ -65,6 +69,7 @@ impl Spec {
             restored_runtime: None,
             limits: Limits::default(),
             pins: None,
+            room: None,
         }
     }
 }

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use regrow_core::ByteCount;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, retry_on_intr},
@@ -32,13 +33,22 @@ pub(crate) enum Request {
     Run(Box<Spec>),
     Pause,
     Resume,
+    /// Answers [`News::WantsRoom`].
+    GrantRoom,
     Kill,
 }
 
 /// The answer to a [`Shape`].
 pub(crate) type Ready = Result<(), String>;
-/// The answer to [`Request::Run`]. The other requests have none.
-pub(crate) type Ended = Result<Exit, String>;
+
+/// What the launcher says of a task.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum News {
+    /// It is stopped before a write that would take this much.
+    WantsRoom(ByteCount),
+    /// The answer to [`Request::Run`].
+    Ended(Result<Exit, String>),
+}
 
 pub(crate) fn send(socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {
     let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;

@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use regrow_core::ByteCount;
 use regrow_sandbox::{Limit, Pins, Status};
 use support::{Slot, build, keep_runtime};
 
@@ -153,6 +154,40 @@ fn the_pinned_machine_never_changes() {
     assert_eq!(slot.output(&spec), "2 2020-01-01 1 regrow 5.15.0\n");
     (spec.command, spec.stdout) = (vec!["/program/main".into()], Some(slot.path("out/0")));
     assert_eq!(slot.output(&spec), "830f10 3ed83203 78bfbff 328 0 7e4cd34f87b7cc3d\n");
+}
+
+#[test]
+fn large_writes_ask_first_for_the_memory_that_they_add_beyond_the_tasks_room() {
+    let mut slot = Slot::new();
+    slot.compile(
+        "#include <fcntl.h>
+        #include <unistd.h>
+        char bytes[4 << 20];
+        int main(void) {
+            int file = open(\"/tmp/file\", O_WRONLY | O_CREAT, 0600), all = sizeof bytes;
+            return write(file, bytes, all) + pwrite(file, bytes, all, 0) + write(2, bytes, all)
+                + write(file, bytes, all) + pwrite(file, bytes, all, 6 << 20) != 5 * all;
+        }",
+    );
+    let mut spec = slot.script("exec /program/main", pins());
+    spec.room = Some(ByteCount::mib(5));
+    let (file, mut asked) = (slot.path("tmp/file"), Vec::new());
+    let mut running = slot.sandbox.spawn(&spec).unwrap();
+    let exit = loop {
+        if let Some(exit) = running.wait_for(Duration::from_secs(1)).unwrap() {
+            break exit;
+        }
+        if let Some(bytes) = running.wanted_room() {
+            // Neither of these is a grant.
+            running.pause();
+            running.resume();
+            thread::sleep(Duration::from_millis(50));
+            // In whole MiB, since a file system may count blocks of its own.
+            asked.push((fs::metadata(&file).unwrap().len() >> 20, bytes.0.div_ceil(1 << 20)));
+            running.grant_room();
+        }
+    };
+    assert_eq!((exit.status, asked), (Status::Exited(0), vec![(4, 4), (8, 2)]));
 }
 
 #[test]

@@ -132,6 +132,18 @@ impl Filter {
         self
     }
 
+    /// Matches `call` if the low half of the argument at `index` is over `most`.
+    pub(crate) fn call_with_over(mut self, call: i64, index: u32, most: u32, action: u32) -> Self {
+        self.0.extend([
+            jump(libc::BPF_JEQ, call as u32, 0, 4),
+            load(ARGUMENTS_OFFSET + 8 * index),
+            jump(libc::BPF_JGT, most, 0, 1),
+            decide(action),
+            load(NUMBER_OFFSET),
+        ]);
+        self
+    }
+
     /// Matches an `mmap` of a file that leaves the place to the kernel, by the low half of its length.
     pub(crate) fn mapping_of_a_file_of_at_least(mut self, bytes: u32, action: u32) -> Self {
         self.0.extend([

@@ -36,7 +36,7 @@ use crate::{
     Exit, RuntimeUse, Spec,
     error::{Context, checked},
     tracer::{self, Loaders},
-    wire::{self, Ended, Ready, Request, Shape},
+    wire::{self, News, Ready, Request, Shape},
 };
 
 const NAME: &CStr = c"regrow-launcher";
@@ -84,8 +84,8 @@ fn serve(socket: &UnixStream) -> io::Result<()> {
     loop {
         // Any other request was meant for a task that has ended meanwhile.
         if let Request::Run(spec) = wire::receive(socket)? {
-            let ended: Ended = run(socket, &mut kept, &spec).map_err(|error| error.to_string());
-            wire::send(socket, &ended)?;
+            let ended = run(socket, &mut kept, &spec).map_err(|error| error.to_string());
+            wire::send(socket, &News::Ended(ended))?;
         }
     }
 }
@@ -133,7 +133,7 @@ fn enter_namespaces() -> io::Result<()> {
 fn run(socket: &UnixStream, kept: &mut Kept, spec: &Spec) -> io::Result<Exit> {
     let Kept { root, spawner, loaders } = kept;
     root.attach(spec)?;
-    let mut watch = Watch::start(socket, spec.limits)?;
+    let mut watch = Watch::start(socket, spec.limits, spec.room)?;
     let mut runtime = RuntimeUse::default();
     let Err(halt) = match &spec.pins {
         Some(pins) => tracer::run(spec, pins, root, spawner, loaders, &mut watch, &mut runtime),

@@ -12,13 +12,14 @@ use std::{
     time::Duration,
 };
 
+use regrow_core::ByteCount;
 use rustix::fs::{FallocateFlags, MemfdFlags, OFlags};
 
 use super::usage::Usage;
 use crate::{
     Limit, Limits, Status,
     error::checked,
-    wire::{self, Request},
+    wire::{self, News, Request},
 };
 
 const TICK: Duration = Duration::from_millis(20);
@@ -58,6 +59,8 @@ impl From<Limit> for Halt {
 pub(crate) struct Watch<'socket> {
     socket: &'socket UnixStream,
     limits: Limits,
+    /// What is left of [`crate::Spec::room`].
+    room: Option<ByteCount>,
     /// A file, since a pipe would make the task wait for us at moments that do not repeat.
     stderr: File,
     /// Moved forward by each pause.
@@ -71,7 +74,11 @@ pub(crate) struct Watch<'socket> {
 }
 
 impl<'socket> Watch<'socket> {
-    pub(super) fn start(socket: &'socket UnixStream, limits: Limits) -> io::Result<Self> {
+    pub(super) fn start(
+        socket: &'socket UnixStream,
+        limits: Limits,
+        room: Option<ByteCount>,
+    ) -> io::Result<Self> {
         let stderr = File::from(rustix::fs::memfd_create("stderr", MemfdFlags::CLOEXEC)?);
         rustix::fs::fcntl_setfl(&stderr, OFlags::APPEND)?;
         let started = now();
@@ -80,6 +87,7 @@ impl<'socket> Watch<'socket> {
         Ok(Self {
             socket,
             limits,
+            room,
             stderr,
             started,
             next_tick,
@@ -134,7 +142,7 @@ impl<'socket> Watch<'socket> {
             match wire::receive(self.socket)? {
                 Request::Kill => return Err(Halt::Ended(Status::Killed)),
                 Request::Pause => return Ok(Some(Event::Pause)),
-                Request::Resume | Request::Run(_) => {}
+                Request::Resume | Request::GrantRoom | Request::Run(_) => {}
             }
         }
         self.may_have_request = false;
@@ -143,11 +151,26 @@ impl<'socket> Watch<'socket> {
 
     /// The worker bounds this wait: it resumes or kills the task, or dies.
     pub(crate) fn wait_for_resume(&mut self) -> Result<(), Halt> {
+        self.wait_until(|request| matches!(request, Request::Resume))
+    }
+
+    /// Returns when the task may write `bytes` more. It must be stopped.
+    pub(crate) fn take_room(&mut self, bytes: ByteCount) -> Result<(), Halt> {
+        let Some(room) = self.room else { return Ok(()) };
+        self.room = Some(room.saturating_sub(bytes));
+        if bytes <= room {
+            return Ok(());
+        }
+        wire::send(self.socket, &News::WantsRoom(bytes))?;
+        self.wait_until(|request| matches!(request, Request::GrantRoom))
+    }
+
+    fn wait_until(&mut self, is_awaited: fn(&Request) -> bool) -> Result<(), Halt> {
         let paused = now();
         let request = loop {
-            match wire::receive(self.socket)? {
-                Request::Pause | Request::Run(_) => {}
-                request => break request,
+            let request = wire::receive(self.socket)?;
+            if is_awaited(&request) || matches!(request, Request::Kill) {
+                break request;
             }
         };
         self.started += now() - paused;

@@ -4,7 +4,7 @@
 
 use libc::*;
 
-use super::machine::HUGE_PAGE_BYTES;
+use super::{machine::HUGE_PAGE_BYTES, room::SMALL_WRITE_BYTES_MAX};
 use crate::launcher::filter::{ALLOW, Filter, fail_with};
 
 const TRAP: u32 = SECCOMP_RET_TRACE;
@@ -70,6 +70,8 @@ pub(super) fn at_start(filter: Filter) -> Vec<sock_filter> {
     let options = [PR_SET_NAME, PR_GET_NAME, PR_SET_NO_NEW_PRIVS].map(|option| option as u32);
     let socket_facts = [SO_TYPE, SO_ERROR, SO_DOMAIN, SO_PROTOCOL].map(|option| option as u32);
     filter
+        .call_with_over(SYS_write, 2, SMALL_WRITE_BYTES_MAX, TRAP)
+        .call_with_over(SYS_pwrite64, 2, SMALL_WRITE_BYTES_MAX, TRAP)
         .calls(ON_STREAMS, ALLOW)
         .call_with(SYS_fcntl, 1, &[F_SETLKW as u32, F_OFD_SETLKW as u32], TRAP)
         // Whether a pipe can grow depends on the host's other pipes.

@@ -53,6 +53,10 @@ impl Tracer<'_, '_> {
             SYS_accept | SYS_accept4 => self.accept(call),
             SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg => self.read(call),
             SYS_write | SYS_writev | SYS_sendto | SYS_sendmsg => self.write(call),
+            SYS_pwrite64 => {
+                let file = self.borrow(first)?;
+                self.write_to_file(call, &file)
+            }
             SYS_close | SYS_close_range | SYS_dup2 | SYS_dup3 | SYS_shutdown | SYS_epoll_ctl => {
                 Ok(self.change_streams())
             }

@@ -20,6 +20,7 @@ mod loader;
 mod lookup;
 mod machine;
 mod processes;
+mod room;
 mod schedule;
 mod signals;
 mod sockets;

@@ -97,7 +97,7 @@ impl Tracer<'_, '_> {
         let stream = self.borrow(descriptor)?;
         let mode = fstat(&stream)?.st_mode;
         if !can_wait(mode) {
-            return Ok(Reply::Proceed);
+            return self.write_to_file(call, &stream);
         }
         if !may_wait(call, &stream, OFlags::RDONLY)? {
             return Ok(self.change_streams());

@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use regrow_core::{Content, ContentHash, Outcome, Purpose, Success};
+use regrow_core::{ByteCount, Content, ContentHash, Outcome, Purpose, Success};
 use regrow_sandbox::{Exit, Limit, Pins, Refusal, RuntimeUse, Sandbox, Spec, Status};
 
 use super::{
@@ -180,6 +180,9 @@ impl Ready {
         launch.pins = self.pins();
         launch.runtime = self.attempt.spec.recipe.runtime.iter().map(PathBuf::from).collect();
         launch.limits = self.attempt.spec.limits;
+        // Only the first of a trial's runs has the reservation.
+        let is_trial = self.attempt.spec.attempt.purpose == Purpose::Trial;
+        launch.room = Some(if is_trial { ByteCount::ZERO } else { self.claim.estimate });
         launch
     }
 

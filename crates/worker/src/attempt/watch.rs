@@ -38,6 +38,12 @@ pub(super) struct Watch<'a> {
     pub(super) settled: &'a CancellationToken,
 }
 
+/// Whether a task was stopped while its memory was seen to.
+enum Stopped {
+    No,
+    Meanwhile,
+}
+
 impl Watch<'_> {
     /// Waits for the task to end. On an error it is killed.
     pub(super) fn until_exit(
@@ -58,30 +64,57 @@ impl Watch<'_> {
             match exit {
                 Some(exit) => break exit,
                 None if self.settled.is_cancelled() => return Err(aborted("it was settled")),
-                // Until memory is tight, it does no harm to count a task's files twice.
-                None if room.taken() <= room.memory && !room.has_line() => {}
-                None => {
-                    let usage = workspace.usage();
-                    self.claim.reservation.set_unspent(self.claim.estimate.saturating_sub(usage));
-                    if self.lacking(usage) > ByteCount::ZERO {
-                        task.pause();
-                        match self.make_room(usage) {
-                            Ok(()) => task.resume(),
-                            Err(Outcome::Outgrew { wanted }) => {
-                                let had = workspace.usage() + self.kill(task);
-                                return Err(Outcome::Outgrew { wanted: wanted.max(had) });
-                            }
-                            Err(outcome) => return Err(outcome),
-                        }
-                        last_look = Instant::now();
-                    }
+                None => {}
+            }
+            match self.keep_within_memory(&mut task, workspace) {
+                Ok(Stopped::No) => {}
+                Ok(Stopped::Meanwhile) => last_look = Instant::now(),
+                Err(Outcome::Outgrew { wanted }) => {
+                    let had = workspace.usage() + self.kill(task);
+                    return Err(Outcome::Outgrew { wanted: wanted.max(had) });
                 }
+                Err(outcome) => return Err(outcome),
             }
         };
         if unwatched.min(exit.run_time) > UNWATCHED_MAX {
             return Err(aborted(format!("the worker stalled for {unwatched:.1?} while it ran")));
         }
         Ok(exit)
+    }
+
+    fn keep_within_memory(
+        &mut self,
+        task: &mut Running<'_>,
+        workspace: &Workspace,
+    ) -> Result<Stopped, Outcome> {
+        let room = &self.worker.room;
+        if let Some(bytes) = task.wanted_room() {
+            self.extend_claim(workspace.usage(), bytes)?;
+            task.grant_room();
+            return Ok(Stopped::Meanwhile);
+        }
+        // Until memory is tight, it does no harm to count a task's files twice.
+        if room.taken() <= room.memory && !room.has_line() {
+            return Ok(Stopped::No);
+        }
+        let usage = workspace.usage();
+        self.claim.reservation.set_unspent(self.claim.estimate.saturating_sub(usage));
+        if self.lacking(usage) == ByteCount::ZERO {
+            return Ok(Stopped::No);
+        }
+        task.pause();
+        self.make_room(usage)?;
+        task.resume();
+        Ok(Stopped::Meanwhile)
+    }
+
+    /// Waits until `bytes` are reserved for a task that has written `usage`.
+    fn extend_claim(&mut self, usage: ByteCount, bytes: ByteCount) -> Result<(), Outcome> {
+        self.claim.estimate = self.claim.estimate.min(usage);
+        self.claim.reservation.set_unspent(bytes);
+        self.make_room(usage + bytes)?;
+        self.claim.estimate = usage + bytes;
+        Ok(())
     }
 
     /// Waits until there is room for outputs that grew after the last look.

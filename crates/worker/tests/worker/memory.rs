@@ -1,8 +1,8 @@
 //! The worker stays within its memory, and no task notices.
 
-use std::{fs, os::fd::AsRawFd};
+use std::{fs, os::fd::AsRawFd, sync::Arc};
 
-use regrow_core::{ByteCount, Command, Outcome, TaskSpec};
+use regrow_core::{ByteCount, Command, Outcome, Report, TaskSpec};
 use rustix::process::Signal;
 
 use crate::{
@@ -53,6 +53,25 @@ async fn a_task_that_outgrows_its_estimate_is_paused_until_there_is_room() {
     worker.until_memory_used(|used| used < ByteCount::mib(56 + 50)).await;
     worker.send([Command::Drop(vec![filler.file])]);
     assert!(rig.read(&worker.outputs(&task).await[0]).await.unwrap() == vec![0; 50 << 20]);
+}
+
+#[tokio::test]
+async fn one_large_write_does_not_begin_until_there_is_room_for_all_of_it() {
+    let mut rig = Rig::new().await;
+    let mut worker = rig.worker(64).await;
+    let filler = worker.make(&zeros(56)).await;
+    let mut task = shell("dd if=/dev/zero of={out} bs=40M count=1; while :; do :; done", &[]);
+    Arc::make_mut(&mut task.recipe).no_lineage = false;
+    worker.start(&task);
+    let used_when_short = |report: &Report| match report {
+        Report::Short { memory_used, .. } => Some(*memory_used),
+        _ => None,
+    };
+    for _ in 0..5 {
+        assert_eq!(worker.claim(used_when_short).await, ByteCount::mib(56));
+    }
+    worker.send([Command::Drop(vec![filler.file])]);
+    worker.until_memory_used(|used| used == ByteCount::mib(40)).await;
 }
 
 #[tokio::test]
