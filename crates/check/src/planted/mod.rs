@@ -112,6 +112,8 @@ fn build(bug: &Bug, tree: &Path, dir: &Path) -> Result<()> {
     let built = Command::new("cargo")
         .args(["build", "--release", "--workspace", "--bin", "regrow"])
         .env("CARGO_TARGET_DIR", tree.join("target"))
+        // Each build differs from the last by a line or two.
+        .env("CARGO_INCREMENTAL", "1")
         .current_dir(tree)
         .stdin(Stdio::null())
         .output()?;
