@@ -232,3 +232,18 @@ The first guess, that spare bandwidth had made the file durable before it was lo
 starts afresh at the client's next try. If the client's patience ran out before that one had failed too, its last error
 said only that the file was being regrown. A wait for a rebuild now names the quarantine of its recipe.
 Test: `a_reader_whose_last_try_meets_a_fresh_rebuild_...`.
+
+## One large write took a worker past its memory
+
+Found by the fault run, within two minutes of its load being given outputs of up to 11 MiB: a worker of 32 MiB held
+1.067 times that, where 1.05 is allowed. A worker watches its tasks and pauses one that outgrows its reservation. But
+only a kill interrupts a `write` to a tmpfs, so a task that writes its whole result in one call, as `fs::write` or Python's
+`write` does, was paused when it had finished. That does not shrink with the worker's size: the call may be 2 GiB. It
+had been measured only against `dd bs=2M`, and the old load wrote nothing over 700 KiB outside one drill.
+
+Now a pinned task's `write` or `pwrite` of over 2 MiB is trapped. Within its reservation it goes straight on; beyond
+it, the worker first reserves what the call will add to the file. The task cannot tell whether it waited. Not taken: a
+hard `size=` or `RLIMIT_FSIZE`, which a task would see, and larger first estimates, which would have passed this load
+and bounded nothing. **Not fixed:** unpinned tasks, which have no tracer, and `writev`, `fallocate` and mappings. Those
+are still only watched. Tests: `one_large_write_does_not_begin_until_there_is_room_for_all_of_it`,
+`large_writes_ask_first_for_the_memory_...`.

@@ -10,8 +10,8 @@ use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 
 use super::{Reply, Traced, Tracer, tracee::Call};
 
-/// Up to this, a write is over before a pause could arrive anyway. A longer one is trapped.
-pub(super) const SMALL_WRITE_BYTES_MAX: u32 = 1 << 20;
+/// A task can write this much between two of the worker's looks anyway. A longer write is trapped.
+pub(super) const SMALL_WRITE_BYTES_MAX: u32 = 2 << 20;
 /// The most that the kernel writes in one call.
 const WRITE_BYTES_MAX: u64 = 0x7fff_f000;
 const BLOCK_BYTES: u64 = 512;
