@@ -28,6 +28,7 @@ durable storage. An entry's figures are of the code as it then was.
 
 - [memory-tier.md](memory-tier.md): how a worker holds files, and stays within its memory.
 - [client-fetch-path.md](client-fetch-path.md): where a fetched chunk lands, and what that costs.
+- [io.md](io.md): large files against no store and Alluxio, and a file that every worker reads.
 - [checkpoint-format.md](checkpoint-format.md): the format of a checkpoint, and when to compress.
 - [durable-service.md](durable-service.md): the bundled S3 service, its throttle and its syncs.
 
@@ -56,6 +57,11 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.928, 0.920** |
 | `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
 | `rivals` | 1.1, 1.3, 4, 1.25 | On 8 cores (`4e29d88`): **1.07**, 1.71, 8.98, 1.42; a second run of two copies gave **0.94** |
+| `io` (`b0fa4b1`, 8 cores), three runs: `write_share` | 0.6 | 0.66, **0.57, 0.59** |
+| `io`: `local_read_share` | 0.85 | **0.64, 0.55, 0.63**; with 8 clients, 0.90 or more |
+| `io`: `remote_read_share` | 0.75 | **0.74, 0.73, 0.70**; with 1 client, 0.84 or more |
+| `io`: `write_over_alluxio` | 4 | **1.4, 1.0, 1.1**; with 1 client, **3.6 to 3.9** |
+| `io`: copies that a hot file's first holder sends, of 31 | not the limit | 3, 3, 2 |
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
 | `sandbox`: `launch_overhead_ms`, `io_slowdown` | 5, 1.1 | 3.7, 1.03 (a shell pipeline 1.5, pandas 2.0, DuckDB 1.4) |
@@ -77,4 +83,4 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | planted bugs missed (an earlier commit) | 0 of 6 | 0 of 6 |
 | on 11 VMs, with power cuts: violations | 0 | 0, in 86 faults and 601,448 operations |
 
-Not built yet: the `tail`, `io` and `python` benchmarks, and speed on separate machines.
+Not built yet: the `tail` and `python` benchmarks, and speed on separate machines.

@@ -29,9 +29,9 @@ of a shuffle.
 not offer the second way, nor let an async consumer slow the read down. At 0.3 s for each GB, the
 receiving side of 2 GB/s costs about 0.6 of a core in 32.
 
-## Half of a transfer was the congestion control
-In a profile of the main job, `recvfrom` and `sendfile` took five times as long as the copy between them. The rest
-was under `tcp_write_xmit` and soft interrupts. These hosts default to BBR, which paces packets with a timer, and in
+## Nearly half of a transfer was the congestion control
+In a profile of the main job, `recvfrom` and `sendfile` took seven times as long as the copy between them. Much of
+the rest was under `tcp_write_xmit` and soft interrupts. These hosts default to BBR, which paces packets with a timer, and in
 a VM every timer is an exit. Share of an 8-core VM over 14 s of `pipelines`, %, a run in each row:
 
 | | receiving | writing what was buffered | `sendfile` | in all |
@@ -42,8 +42,8 @@ a VM every timer is an exit. Share of an 8-core VM over 14 s of `pipelines`, %, 
 | Reno, waking only for 1 MiB (`SO_RCVLOWAT`) | 0.61 | 0.16 | 0.37 | 1.14 |
 | Reno, everything through the buffer | 0.45 | 0.29 | 0.39 | 1.13 |
 
-The three with Reno differ mostly in the time to clear new huge pages (0.34, 0.15 and 0.11), which a wake-up cannot
-change, so we took neither variation. A worker now asks for CUBIC, or Reno where that needs root, if and only if the
+The three with Reno differ mostly in the time to clear new huge pages (0.34, 0.15 and 0.11), which varies from run
+to run, so we took neither variation. A worker now asks for CUBIC, or Reno where that needs root, if and only if the
 host's default is BBR. The price is BBR's short queues on a full link, which we have not measured.
 
 Not built, because the same profile bounds what they could gain:

@@ -52,6 +52,21 @@ Samples over the whole machine for 6 s, under the same workload in `./dev bench 
 - **Hashing** through a populated mapping saves 15 to 40% of its cost ([memory-tier.md](memory-tier.md)).
 - **Fetching** is about a fifth of the bytes, which is what a shuffle every fifth stage must move.
 
+## The data path
+Hashing ([memory-tier.md](memory-tier.md)) and transfers ([client-fetch-path.md](client-fetch-path.md)), before and
+after (`2371759`, `9737dd0`). Share of an 8-core AMD VM over 14 s of the same workload, %, three alternating pairs:
+
+| | before | after |
+|---|---|---|
+| hashing | 1.05, 1.05, 1.05 | 0.74, 0.72, 0.76 |
+| mapping, unmapping and reading outputs | 0.43, 0.46, 0.45 | about 0.3 |
+| receiving, and writing what was buffered | 1.06, 1.17, 1.14 | 0.62, 0.68, 0.62 |
+| `sendfile` | 0.72, 0.69, 0.75 | 0.49, 0.43, 0.48 |
+| all of the workers' data threads, checkpoints included | 5.6, 6.2, 5.9 | 4.5, 4.3, 4.4 |
+
+That is 1.5% of the machine, which is less than `share` varies, so we claim no figure for that. What is left is mostly
+reading each output once at the speed of memory, and copying each fetched byte once.
+
 ## What is next
 The tracer is the largest cost that is ours: pinning took 7.5% of the share. Half of that has since been removed
-([launch-cost.md](launch-cost.md)). After that come the fetches, at 11 ms of CPU for 10 MiB.
+([launch-cost.md](launch-cost.md)).

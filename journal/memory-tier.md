@@ -92,9 +92,9 @@ bytes again, and we found no safe way to hash them while the task can still chan
 | `twox_hash`, all mapped | 1.11 | 0.43 | - | 1.54 |
 | the new hash, all mapped | 0.80 | 0.44 | - | 1.24 |
 | all read through one buffer | 0.33 | - | 0.92 | 1.25 |
-| **huge pages mapped, the rest read** | 0.67 | under 0.08 each | 0.23 | about 1.0 |
+| **huge pages mapped, the rest read** | 0.67 | about 0.1 | 0.23 | about 1.0 |
 
-The cost of a mapping was its small pages, which are a file's tail and most of a shuffle. A file of 32 MiB or more is
+The cost of a mapping was its small pages, which are a file's tail and most of a shuffle. Outputs of 32 MiB or more are
 also split among idle cores, if the kernel's count of running threads shows any ([io.md](io.md)). Hashing on the
 slot's own thread, while the last bytes are in its cache, made no difference that the profile could show.
 
