@@ -247,3 +247,6 @@ hard `size=` or `RLIMIT_FSIZE`, which a task would see, and larger first estimat
 and bounded nothing. **Not fixed:** unpinned tasks, which have no tracer, and `writev`, `fallocate` and mappings. Those
 are still only watched. Tests: `one_large_write_does_not_begin_until_there_is_room_for_all_of_it`,
 `large_writes_ask_first_for_the_memory_...`.
+
+Review found that the filter compared only the low half of the length, so a write of exactly 4 GiB, or 8, passed for an
+empty one. Test: `a_write_of_exactly_4_gib_asks_first_too`.

@@ -191,6 +191,28 @@ fn large_writes_ask_first_for_the_memory_that_they_add_beyond_the_tasks_room() {
 }
 
 #[test]
+fn a_write_of_exactly_4_gib_asks_first_too() {
+    let mut slot = Slot::new();
+    // Nothing is mapped after the buffer, so a write that does not ask is short.
+    slot.compile(
+        "#include <unistd.h>
+        char bytes[9];
+        int main(int count, char **words) {
+            count > 1 ? pwrite(1, bytes, 1L << 32, 0) : write(1, bytes, 1L << 32);
+        }",
+    );
+    for script in ["exec /program/main", "exec /program/main pwrite"] {
+        let mut spec = slot.script(script, pins());
+        spec.room = Some(ByteCount::mib(5));
+        let mut running = slot.sandbox.spawn(&spec).unwrap();
+        while running.wanted_room().is_none() {
+            assert!(running.wait_for(Duration::from_secs(1)).unwrap().is_none(), "it never asked");
+        }
+        assert!(running.wanted_room() > Some(ByteCount::gib(1)));
+    }
+}
+
+#[test]
 fn the_kernels_time_pages_are_gone() {
     let mut slot = Slot::new();
     let spec = slot.script("exec 3>/tmp/started; while :; do :; done", pins());

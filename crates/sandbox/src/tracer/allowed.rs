@@ -72,6 +72,8 @@ pub(super) fn at_start(filter: Filter) -> Vec<sock_filter> {
     filter
         .call_with_over(SYS_write, 2, SMALL_WRITE_BYTES_MAX, TRAP)
         .call_with_over(SYS_pwrite64, 2, SMALL_WRITE_BYTES_MAX, TRAP)
+        .call_with_4_gib_or_more(SYS_write, 2, TRAP)
+        .call_with_4_gib_or_more(SYS_pwrite64, 2, TRAP)
         .calls(ON_STREAMS, ALLOW)
         .call_with(SYS_fcntl, 1, &[F_SETLKW as u32, F_OFD_SETLKW as u32], TRAP)
         // Whether a pipe can grow depends on the host's other pipes.
