@@ -52,7 +52,11 @@ Samples over the whole machine for 6 s, under the same workload in `./dev bench 
 - **Hashing** through a populated mapping saves 15 to 40% of its cost ([memory-tier.md](memory-tier.md)).
 - **Fetching** is about a fifth of the bytes, which is what a shuffle every fifth stage must move.
 
-## The data path
+## Then: each of those in turn
+Four entries follow that table: [launch-cost.md](launch-cost.md) for the tracer, [background-cost.md](background-cost.md) for
+coordinators and checkpoints, [memory-tier.md](memory-tier.md) and [client-fetch-path.md](client-fetch-path.md) for hashing and fetching.
+[lanes.md](lanes.md) is about the link, which a faster store would otherwise have filled.
+
 Hashing ([memory-tier.md](memory-tier.md)) and transfers ([client-fetch-path.md](client-fetch-path.md)), before and
 after (`2371759`, `9737dd0`). Share of an 8-core AMD VM over 14 s of the same workload, %, three alternating pairs:
 
@@ -67,6 +71,38 @@ after (`2371759`, `9737dd0`). Share of an 8-core AMD VM over 14 s of the same wo
 That is 1.5% of the machine, which is less than `share` varies, so we claim no figure for that. What is left is mostly
 reading each output once at the speed of memory, and copying each fetched byte once.
 
-## What is next
-The tracer is the largest cost that is ours: pinning took 7.5% of the share. Half of that has since been removed
-([launch-cost.md](launch-cost.md)).
+## Then: cores that idle while every slot is busy
+That left the 9% of idle time, which we had put down to scheduling. It was the kernel's, not ours. In mid-run a trace
+had 96% of the slots running a task while `perf` had 6.5% of the machine idle, although all the store's own work
+wanted a core too. So tasks were sharing cores. The same thing had been in plain sight in [baseline.md](baseline.md), as
+the runs that were *faster* with a rack lost: with four cores to spare, fewer tasks collided.
+
+32 jobs, one seed, timed alternately, two runs each:
+
+| | share | idle in mid-run | mean task, ms |
+|---|--:|--:|--:|
+| the kernel places everything | 0.812, 0.817 | 6.6%, 7.2% | 69.6, 67.9 |
+| each worker's tasks on one core, its own threads anywhere | 0.779, 0.790 | 6.7%, 7.0% | 69.6, 69.1 |
+| **each worker, with its tasks, on one core** | 0.857, 0.852 | 1.4%, 1.7% | 62.9, 62.0 |
+
+We expected the second row to win, since it lets fetching and hashing use any gap. It gained nothing. Our guess is that a
+task's start and end pass through several of its worker's threads, each of which may then wait on some other busy core while
+its own stands idle; we did not confirm that. The local launcher now deals out cores when eight or more workers' slots come to exactly the machine's.
+
+It costs a rack's loss more, and rightly: a dead worker's core no longer does any of the other workers' fetching or hashing.
+Coordinators and the durable service, some 2% of the machine, still use it. The rivals with copies run on the same workers.
+It does nothing for one worker with many slots, as on a real machine. With tasks of 50 ms that may have the same
+idle time, which we have not measured.
+
+## Compressing so that results become durable in time: no gain
+Some 1,000 of 28,800 tasks run again when results are read back, because those were evicted before spare bandwidth reached
+them. By our arithmetic, compressing whenever such files pile up would cost a third of the CPU of those reruns. Full
+size, one seed, timed alternately (the commit "Compress checkpoints while long-lived files pile up"):
+
+| | time, s | reruns on read-back | time with the read-back, s |
+|---|--:|--:|--:|
+| as it is | 63.1, 61.4 | 1,019, 883 | 79.3, 75.4 |
+| compressing | 63.6, 63.2 | 999, 594 | 75.6, 73.9 |
+
+The reruns fell little, and the jobs were no faster, so it was taken out again. The same runs showed a better suspect: the link carried
+17 GiB of the 21 that it could have.

@@ -265,14 +265,6 @@ impl Core {
             && self.link.rate().time_for(self.checkpointer.due_bytes) > self.settings.budget
     }
 
-    /// Whether spare bandwidth is more than a budget behind. Memory turns over in about that time, so
-    /// such files would be evicted, and have to be regrown for whoever reads them.
-    pub(super) fn are_long_lived_files_piling_up(&self) -> bool {
-        let stages = self.checkpointer.spare.keys().filter_map(|&id| self.graph.stage(id));
-        let bytes = stages.map(|stage| stage.tally.bytes_not_durable()).sum();
-        self.link.rate().time_for(bytes) > self.settings.budget
-    }
-
     fn set_cut_state(&mut self, job: JobId, state: CutState) {
         let earlier = mem::replace(&mut self.job_mut(job).cutting.state, state);
         let Checkpointer { due, due_bytes, planned_bytes, .. } = &mut self.checkpointer;

@@ -165,9 +165,7 @@ impl Core {
 
     /// Compression trades CPU for the link, and only the leader sees which of them jobs are short of.
     fn compression(&self) -> Compression {
-        let is_link_short = !self.checkpointer.jobs_held.is_empty()
-            || self.is_link_overloaded()
-            || self.are_long_lived_files_piling_up();
+        let is_link_short = !self.checkpointer.jobs_held.is_empty() || self.is_link_overloaded();
         let is_cpu_short = self.runs.attempts.len() as u64 >= self.workers.slots;
         match (is_link_short, is_cpu_short) {
             (true, false) => Compression::LinkIsShort,
