@@ -106,3 +106,7 @@ size, one seed, timed alternately (the commit "Compress checkpoints while long-l
 
 The reruns fell little, and the jobs were no faster, so it was taken out again. The same runs showed a better suspect: the link carried
 17 GiB of the 21 that it could have.
+
+So we let two and three times as many bytes be in flight. In the model, with commits as slow as lingering makes them, that
+took reruns on read-back from 570 to 340 and 420. On real processes, on 8 slots, the link was 89 and 91% full as it was, 87 and 93%
+with twice the window and 89 and 90% with three times. The window stays. Why the link is only 80% full on 32 slots is open.
