@@ -250,3 +250,11 @@ are still only watched. Tests: `one_large_write_does_not_begin_until_there_is_ro
 
 Review found that the filter compared only the low half of the length, so a write of exactly 4 GiB, or 8, passed for an
 empty one. Test: `a_write_of_exactly_4_gib_asks_first_too`.
+
+## Cancelling a large job could keep the leader busy for hours
+
+Found because the fuzzer did not stop when its time was up. It reports only panics, so a case that took minutes had
+passed as any other. The runs that wait for one lost file were a list, and each that left searched all of it: with
+millions of tasks and one shared input, that is the square. They are an ordered set now. The runs that wait for a
+worker's memory had the same flaw, which took a worker that lied about its slots to reach. The fuzzer still sets no
+deadline for a case. Test: `the_runs_of_the_largest_stage_can_stop_waiting_for_one_file_one_by_one`.

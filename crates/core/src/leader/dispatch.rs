@@ -237,7 +237,9 @@ impl Core {
     }
 
     pub(super) fn unpark(&mut self, session: SessionId, task: TaskId) {
-        self.workers[session].parked.retain(|&parked| parked != task);
+        // A stage that is given up leaves from the front, so this looks no further than it must.
+        let parked = &mut self.workers[session].parked;
+        parked.iter().position(|&other| other == task).and_then(|at| parked.remove(at));
         self.note_load(session);
     }
 

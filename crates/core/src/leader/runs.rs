@@ -18,8 +18,8 @@ use crate::{
 pub(super) struct Runs {
     pub(super) by_task: BTreeMap<TaskId, Run>,
     pub(super) attempts: FxHashMap<AttemptId, Attempt>,
-    /// Who waits for each file that is not available.
-    waiters: FxHashMap<FileId, Vec<Waiter>>,
+    /// Who waits for each file that is not available. Millions may, and then leave one by one.
+    waiters: FxHashMap<FileId, BTreeSet<Waiter>>,
     /// Runs for which something has changed.
     to_reconsider: BTreeSet<TaskId>,
     /// Rebuilds that wait for workers to report to a new leader.
@@ -120,7 +120,8 @@ impl Run {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Reads sort last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Waiter {
     Run(TaskId),
     Read(RequestId),
@@ -146,30 +147,35 @@ impl Runs {
     }
 
     pub(super) fn add_waiter(&mut self, file: FileId, waiter: Waiter) {
-        self.waiters.entry(file).or_default().push(waiter);
+        self.waiters.entry(file).or_default().insert(waiter);
     }
 
     pub(super) fn remove_waiter(&mut self, file: FileId, waiter: Waiter) {
-        self.take_waiters_if(file, |other| other == waiter);
+        self.take_some_waiters(file, |waiters| waiters.remove(&waiter));
     }
 
-    pub(super) fn take_waiters(&mut self, file: FileId) -> Vec<Waiter> {
+    pub(super) fn take_waiters(&mut self, file: FileId) -> BTreeSet<Waiter> {
         self.waiters.remove(&file).unwrap_or_default()
     }
 
     pub(super) fn take_reads(&mut self, file: FileId) -> Vec<RequestId> {
         let request = |waiter| if let Waiter::Read(id) = waiter { Some(id) } else { None };
-        let reads = self.take_waiters_if(file, |waiter| request(waiter).is_some());
-        reads.into_iter().filter_map(request).collect()
+        let first = Waiter::Read(RequestId(0));
+        let reads = self.take_some_waiters(file, |waiters| waiters.split_off(&first));
+        reads.into_iter().flatten().filter_map(request).collect()
     }
 
-    fn take_waiters_if(&mut self, file: FileId, test: impl Fn(Waiter) -> bool) -> Vec<Waiter> {
-        let Some(waiters) = self.waiters.get_mut(&file) else { return Vec::new() };
-        let taken = waiters.extract_if(.., |waiter| test(*waiter)).collect();
+    fn take_some_waiters<T>(
+        &mut self,
+        file: FileId,
+        take: impl FnOnce(&mut BTreeSet<Waiter>) -> T,
+    ) -> Option<T> {
+        let waiters = self.waiters.get_mut(&file)?;
+        let taken = take(waiters);
         if waiters.is_empty() {
             self.waiters.remove(&file);
         }
-        taken
+        Some(taken)
     }
 }
 
@@ -293,5 +299,22 @@ impl Core {
     pub(super) fn missing_inputs(&self, task: TaskId) -> impl Iterator<Item = FileId> + '_ {
         let inputs = self.graph[task.stage].plan.inputs_of(task.index);
         inputs.filter(|&file| !self.graph[file].is_available())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If each had to be searched for, this would take hours, and so would cancelling such a stage.
+    #[test]
+    fn the_runs_of_the_largest_stage_can_stop_waiting_for_one_file_one_by_one() {
+        let task = |index| TaskId { stage: StageId(2), index };
+        let (file, mut runs) = (TaskId { stage: StageId(1), index: 0 }.output(0), Runs::default());
+        (0..4_000_000).for_each(|index| runs.add_waiter(file, Waiter::Run(task(index))));
+        runs.add_waiter(file, Waiter::Read(RequestId(0)));
+        (1..4_000_000).for_each(|index| runs.remove_waiter(file, Waiter::Run(task(index))));
+        assert_eq!(runs.take_reads(file), [RequestId(0)]);
+        assert!(runs.take_waiters(file) == [Waiter::Run(task(0))].into());
     }
 }
