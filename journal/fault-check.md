@@ -63,7 +63,43 @@ violation.
 
 Two more runs of 30 minutes were made on `c8f9900`, at once. Seed 4 had 545 faults, 3,320,339 operations and no
 violation. Seed 2194138097 had 536 faults, 3,231,854 operations and **2**: twice, a coordinator whose disk was full
-aborted while exiting. Nothing was lost or wrong. That is fixed, and the 30 minutes have not been run since.
+aborted while exiting. Nothing was lost or wrong. That is fixed, and the same seed has passed since (below).
+
+## After the speed work
+
+Lanes, forwarding, zstd, commits in parts and removal in steps all came later. The check as it stood passed on them, twice.
+But it **could not have met most of them.** Its largest file was 700 KiB, and forwarding starts at 1 MiB. Its largest stage
+had a few dozen files at most, and steps start at 4,096. Every worker had one slot. So each client got one more actor, which
+runs jobs that are large in one way each, and half the workers got three slots. Nothing was taken out.
+
+Whether that reaches what it aims at was counted from the traces of seven minutes. 18,037 of 60,638 attempts were followers.
+Of 58 hot files, 17 were fetched by three or more workers at once, which is when a holder refers. 32 jobs had 8,712
+paths, and 28 a description of 5 MB.
+
+| commit | load | seed | time | faults | operations | rebuilds | recovery | peak memory | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 057a486 | old | 2194138097 | 30 min | 531 | 1,713,483 | 26,638 | 50 s | 0.98 | 0 |
+| 057a486 | old | 3980815151 | 30 min | 525 | 1,759,170 | 27,304 | 41 s | 0.99 | 0 |
+| ce7ac27 | new | 3542442585 | stopped at 7 min | 115 | | | | **1.067** | **1** |
+| 178ecf3, nearly | new | 3542442585 | 16 min | 272 | 940,895 | 35,373 | 36 s | 0.998 | 0 |
+
+The load average was between 50 and 160. The third run's violation was seen by sampling the workers while it ran, and it was
+stopped to make room for the fix: one large write could not be paused ([bugs-found.md](bugs-found.md)). The fix that was run
+traps writes of over 1 MiB and the one that landed those of over 2; this load has none between.
+
+**A seventh planted bug** saves a follower that read other bytes than were saved. No steady task can show that, so it has a
+drill: workers that are cut off run a wild task and its reader, and are let back in while the reader runs again elsewhere.
+That caught it in 8 s, on real processes. All seven were caught, in 3 to 395 s.
+
+**The simulator** had no one-way partitions and no corrupt bytes between workers. With them added, 20,000 seeds had no
+violation. **The fuzzer** seldom got a damaged zstd frame as far as the decoder, since most damage changes a length and is
+refused before; now it forges frames in place. It found no panic, but one of its cases would not end, which was a second bug.
+
+**A test that was wrong.** `a_recipe_is_tried_once_...` wanted exactly 20 attempts for 20 tasks, and failed once under load. The guess
+was that the leader had recalled a waiting attempt just as it began. Load alone did not repeat it in 1,560 tasks. Stopping workers
+for 250 ms at a time did: 20 of 852 tasks ran twice, with no worker lost. So the system was right, since nothing promises
+one attempt. Ignoring aborted attempts would not have mended the test, because in one of the 20 both succeeded. With slots for all,
+nothing waits, and 0 of 1,176 ran twice. The test now counts attempts exactly there, and trials and tasks with one slot.
 
 ## On separate machines
 
