@@ -256,7 +256,7 @@ empty one. Test: `a_write_of_exactly_4_gib_asks_first_too`.
 Found because the fuzzer did not stop when its time was up. It reports only panics, so a case that took minutes had
 passed as any other. The runs that wait for one lost file were a list, and each that left searched all of it: with
 millions of tasks and one shared input, that is the square. They are an ordered set now. The runs that wait for a
-worker's memory had the same flaw, which took a worker that lied about its slots to reach. **Not fixed:** sending a task
-sums over its worker's attempts, so a worker that claims a huge number of slots still keeps the leader busy for minutes
-(`fuzz reports --cases 1 --seed 3966437905`), and the fuzzer sets no deadline for a case.
+worker's memory had the same flaw, which took a worker that lied about its slots to reach. Sending a task
+also sums over its worker's attempts, so one that claimed billions of slots kept the leader busy for minutes. The leader now
+uses at most 1,024 of a worker's slots. The fuzzer still sets no deadline for a case.
 Test: `the_runs_of_the_largest_stage_can_stop_waiting_for_one_file_one_by_one`.

@@ -34,6 +34,8 @@ const SHELTERINGS_A_BUDGET: u32 = 10;
 const FENCED_MAX: usize = 16;
 /// A longer gap between ticks means that the leader stalled, which no worker is blamed for.
 const TICK_GAP_MAX: Duration = Duration::from_millis(250);
+/// Sending a worker an attempt looks at all that it has, so their number must have a bound.
+const SLOTS_MAX: u32 = 1024;
 /// How many workers are looked at to find a suitable one. More would be a scan on a hot path.
 const PROBES_MAX: usize = 64;
 
@@ -245,7 +247,11 @@ impl Core {
     }
 
     fn on_hello(&mut self, session: SessionId, hello: Hello) {
-        let Hello { worker: info, cluster, running, finished } = hello;
+        let Hello { worker: mut info, cluster, running, finished } = hello;
+        if info.slots > SLOTS_MAX {
+            info.slots = SLOTS_MAX;
+            info.warnings.push(format!("only {SLOTS_MAX} of its slots are used; run more workers"));
+        }
         let name = info.peer.name.clone();
         let Some(record) = self.admit_incarnation(session, &info) else { return };
         let member = Member { record, session: Some(session), turned_away: None };

@@ -25,3 +25,13 @@ fn a_trial_that_hangs_does_not_keep_other_jobs_queued() {
     let job = world.submit(vec![stage("quick", 1, WORK, vec![])]);
     assert_eq!(world.watch(job, SECOND * 10).state, JobState::Succeeded);
 }
+
+#[test]
+fn a_worker_that_claims_billions_of_slots_is_sent_a_bounded_number_of_attempts() {
+    let memory = MIB.scaled(1e6);
+    let mut world = World::new(Config { workers: 1, slots: u32::MAX, memory, ..Config::default() });
+    run(&mut world, vec![stage("approved", 1, WORK, vec![])]);
+    world.submit(vec![stage("wide", 4096, WORK, vec![])]);
+    world.pass(SECOND / 2);
+    assert!((1024..2048).contains(&world.status().workers[0].attempts));
+}
