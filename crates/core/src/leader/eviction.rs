@@ -21,6 +21,9 @@ const PROMISING_SHARE_MAX: f64 = 0.3;
 /// How many [`Cached`] copies one look passes over. The next goes on from there. Without a limit, a
 /// worker whose cache holds only copies worth keeping would have all of them visited for each task.
 const PASSED_OVER_MAX: usize = 32;
+/// A look that passes over that many and drops none is not repeated for this long, for each copy
+/// on the worker. The more it holds, the longer its headroom lasts.
+const FRUITLESS_PAUSE_PER_COPY: Duration = Duration::from_micros(40);
 /// How long a worker's word that it is short holds good. It repeats it sooner than this.
 const SHORTAGE_LIFE: Duration = Duration::from_millis(300);
 /// How long to leave a worker's copies alone after a look at all of them freed too little.
@@ -31,6 +34,7 @@ const SEARCH_PAUSE: Duration = Duration::from_millis(40);
 pub(super) struct Cached {
     footprints: LinkedHashMap<FileId, ByteCount, FxBuildHasher>,
     bytes: ByteCount,
+    next_look: Moment,
 }
 
 impl Cached {
@@ -133,9 +137,18 @@ impl Core {
 
     /// The usual case, which looks only at the copies that it drops.
     fn evict_cached(&mut self, session: SessionId) {
-        let before = self.workers[session].cached.footprints.len();
+        let worker = &self.workers[session];
+        if self.now < worker.cached.next_look && self.now >= worker.shortage.expires {
+            return;
+        }
+        let before = worker.cached.footprints.len();
         for looked_at in 0..before {
             let passed_over = looked_at + self.workers[session].cached.footprints.len() - before;
+            if passed_over >= PASSED_OVER_MAX && passed_over == looked_at {
+                let worker = &mut self.workers[session];
+                let pause = FRUITLESS_PAUSE_PER_COPY * worker.copies.len() as u32;
+                worker.cached.next_look = self.now + pause;
+            }
             if passed_over >= PASSED_OVER_MAX
                 || self.excess(session, CACHED_SHARE_MAX) == ByteCount::ZERO
             {
