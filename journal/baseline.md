@@ -80,3 +80,55 @@ baseline, from which `5d5970e` differs in admission, placement and eviction.
 The VM's cores waited for the host's for 21 s and 14 s of some 4,500 s of CPU when not pinned, and for
 39 s and 78 s of some 7,500 s when pinned. With seed 102 the run that lost a rack was faster than the
 one that did not, so a difference of 0.02 in a share is within the noise.
+
+## The gain over each baseline, timed in turn
+
+Commit `ddbbd9e` and the four above were built side by side on one 32-core VM running nothing else (AMD EPYC,
+125 GiB, Linux 6.18). Each ran its own benchmark and its own `regrow`:
+
+    ./dev bench pipelines --jobs 32 --only rack-loss --seed SEED
+
+There were three rounds. Each had one fresh seed, and began two commits further along than the last. No run had a
+wrong output or a failed job, and none was left out or repeated. The VM's cores waited for the host's for 10 s in
+all, of some 27,000 s of CPU. A gain is `ddbbd9e`'s figure over the row's.
+
+| commit | share_rack_loss: median (range) | gain in it | the same, round by round | jobs an hour, rack lost: median | gain in it |
+|---|--:|--:|--:|--:|--:|
+| `fe352d2` | 0.662 (0.662 to 0.693) | 1.28 | 1.28, 1.28, 1.23 | 3119 | 1.28 |
+| `5d5970e` | 0.740 (0.731 to 0.745) | 1.14 | 1.15, 1.13, 1.15 | 3185 | 1.25 |
+| `cbbd775` | 0.662 (0.596 to 0.675) | 1.28 | 1.42, 1.25, 1.29 | 2876 | 1.38 |
+| `c8f9900` | 0.753 (0.707 to 0.778) | 1.12 | 1.08, 1.20, 1.13 | 3328 | 1.20 |
+| `ddbbd9e` | 0.846 (0.844 to 0.850) | - | - | 3978 | - |
+
+The worst run of `ddbbd9e` beat the best run of every baseline. Before quoting these:
+
+- **The runs are half size**: 32 jobs where the default is 64, some 30 to 45 s with the rack lost. Compare them with
+  each other, and not with the rows above. The run without a loss was left out, so there is no `share`, and the rack
+  dies when half of the tasks are saved.
+- **The loss is harder on the new commit.** Since `144b806` each worker has its own core, so a dead rack's cores no
+  longer help the other workers, as they did in all four baselines.
+- `fe352d2` and `5d5970e` do not pin their tasks, and the other three pay for that.
+- The no-store run of `ddbbd9e` was the fastest of its round all three times. We do not know why. It makes the gain
+  in the share smaller than the gain in jobs an hour, except over `fe352d2`, where the medians give the same.
+- With the read-back on the clock, `ddbbd9e` had 0.670, 0.687 and 0.680. The baselines do not print that figure, so
+  the gain in it is unknown.
+
+Every run, in the order in which they were made:
+
+| seed | commit | jobs an hour: no store | rack lost | share_rack_loss | files lost | tasks rebuilt | afterwards: tasks rebuilt |
+|--:|---|--:|--:|--:|--:|--:|--:|
+| 1470641477 | `fe352d2` | 3972 | 2629 | 0.662 | 125 | 1261 | 466 |
+| 1470641477 | `5d5970e` | 4356 | 3185 | 0.731 | 59 | 46 | 293 |
+| 1470641477 | `cbbd775` | 4279 | 2551 | 0.596 | 69 | 235 | 214 |
+| 1470641477 | `c8f9900` | 4266 | 3319 | 0.778 | 62 | 90 | 135 |
+| 1470641477 | `ddbbd9e` | 4618 | 3898 | 0.844 | 117 | 169 | 216 |
+| 2507001697 | `cbbd775` | 4512 | 3044 | 0.675 | 28 | 28 | 434 |
+| 2507001697 | `c8f9900` | 4711 | 3328 | 0.707 | 151 | 51 | 383 |
+| 2507001697 | `ddbbd9e` | 4835 | 4088 | 0.846 | 98 | 51 | 181 |
+| 2507001697 | `fe352d2` | 4711 | 3119 | 0.662 | 274 | 609 | 687 |
+| 2507001697 | `5d5970e` | 4502 | 3354 | 0.745 | 57 | 73 | 371 |
+| 362618176 | `ddbbd9e` | 4678 | 3978 | 0.850 | 87 | 101 | 421 |
+| 362618176 | `fe352d2` | 4554 | 3157 | 0.693 | 193 | 713 | 613 |
+| 362618176 | `5d5970e` | 4184 | 3095 | 0.740 | 33 | 37 | 273 |
+| 362618176 | `cbbd775` | 4346 | 2876 | 0.662 | 58 | 272 | 389 |
+| 362618176 | `c8f9900` | 4456 | 3357 | 0.753 | 89 | 58 | 353 |

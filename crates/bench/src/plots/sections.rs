@@ -161,12 +161,13 @@ fn gain(runs: &[Value]) -> Vec<Panel> {
     };
     let each = |title, pointer| panel(title, commits.iter().map(|commit| row(commit, pointer)));
     let gains = commits.iter().map(|commit| {
-        let gain = row(commits.last()?, "/share")?.median() / row(commit, "/share")?.median();
+        let median = |commit| Some(row(commit, "/share_rack_loss")?.median());
+        let gain = median(commits.last()?)? / median(commit)?;
         Row::new(commit, [gain].into_iter(), None)
     });
     vec![
         each("share", "/share"),
         each("share_rack_loss", "/share_rack_loss"),
-        panel("The newest commit's median share, over each one's", gains),
+        panel("The newest commit's median share_rack_loss, over each one's", gains),
     ]
 }
