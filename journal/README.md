@@ -72,9 +72,9 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | `recovery`: `first_read_p99_over_budget` | 2 | 1.23 for a killed rack; **3.7** for a frozen one, and **3.7** for all workers |
 | `recovery`: `rerun_over_minimum` | 1.2 | 1.13; on `7bce8fe`, **1.43** for a frozen rack |
 | `pressure`: `failed_jobs`, `lost_files`, `peak_memory_over_limit` | 0, 0, 1.05 | 0, 0, 1.01 |
-| `metadata` (`0231996`), at 50 million: `commits_per_s` | 50,000 | **14,200** |
-| `metadata`: `commit_p99_ms`, `rss_gib` | 20, 4 | **66**, **4.08** |
-| `metadata`: `disk_bytes_per_file`, `failover_s`, `restart_s` | 250, 3, 10 | 69, 2.2, 2.0 |
+| `metadata`, at 50 million, on `9449731` and with `4338979`: `commits_per_s` | 50,000 | 62,200, 58,900 |
+| `metadata`: `commit_p99_ms` | 20 | 19.2, **24.7** |
+| `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` (the worse run) | 4, 250, 3, 10 | 2.80, 42, 1.6, 1.3 |
 | `scale`: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.1 |
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.07, 1.25, 1.46 |
 | `faults`, two runs of 30 minutes: `faults`, `operations` | 300, 1,000,000 | 545 and 536; 3.3 and 3.2 million |

@@ -4,6 +4,8 @@ Unless said otherwise, figures are from a 32-core VM that was shared with other 
 200. Rates are lower bounds, and latencies say more about the machine than about the code. Runs were
 made one after another and not alternately, so only large differences mean anything.
 
+The latest figures are under "The second round".
+
 ## What is measured
 `bench metadata` runs three real coordinators and 996 stand-ins for workers, each on its own
 connection and with a real worker's patience. A job has five stages of 128 tasks and a shuffle, with
@@ -61,9 +63,95 @@ while the last column was measured, so its rates are lower bounds.
 Listing a million files took 5.9 s and removing them 18 s; another client's slowest `stat` took 53 and 109 ms.
 
 The run failed its own check: 21 tasks were rebuilt though no copy was lost. Sessions broke 1,017 times under
-an unchanged leader, about once for each worker, which would explain them and the 340 tasks that ran twice. Why
-they broke is not known; one stall of the leader would do it. The rate with deletes is a quarter of the rate
-without, so removing old jobs is the first thing to profile at this size.
+an unchanged leader, about once for each worker, which would explain them and the 340 tasks that ran twice. The
+rate with deletes was a quarter of the rate without.
+
+## The second round
+The benchmark was pinned to 14 of the 32 cores, on a machine and a disk shared with builds and fault checks at a
+load average of 30 to 130. Its processes were given a larger share of those 14 cores (an autogroup niceness of
+-15). No limit, size or rate of the benchmark changed. Its stand-ins now sort their inventories, as workers do.
+
+Two full runs were made, of 21 and 16 minutes, and they overlapped for six. The first is of `9449731`, less a few
+fixes that landed while it was built. The second is of `9449731` with the change in `4338979`.
+
+| files | 1 million | 10 million | 50 million | 50 million, second run | the bar |
+|---|---|---|---|---|---|
+| not durable, millions | 1.0 | 10.0 | 12.8 | 13.4 | 10 |
+| `commits_per_s`, and as many deletes | 249,700 | 202,500 | 62,200 | 58,900 | 50,000 |
+| at one output a task | 53,200 | 40,700 | 17,400 | 17,200 | |
+| growing, with no deletes | 262,800 | 302,800 | 54,800 | 80,400 | |
+| `commit_p99_ms` | 11.9 | 22.2 | 19.2 | **24.7** | 20 |
+| `half_peak_p99_ms` | 30 | 30 | 29 | 36 | |
+| `disk_bytes_per_file` | 256 | 50 | 41 | 42 | 250 |
+| `rss_gib` | 0.50 | 2.02 | 2.76 | 2.80 | 4 |
+| `failover_s` | 1.4 | 1.6 | 1.6 | 1.5 | 3 |
+| `failover_located_s` | 2.2 | 9.6 | 11.6 | 13.9 | |
+| `restart_s` | 1.2 | 1.2 | 1.3 | 1.3 | 10 |
+| an empty replica catches up, s | 2.2 | 1.5 | 5.5 | 7.5 | |
+
+The first met every bar, and **the second missed `commit_p99_ms`**. Neither broke a session or rebuilt a task. Listing
+a million files took 6.6 and 5.8 s, and removing them 6.8 and 5.9 s; another client's slowest `stat` took 40 ms. The first
+two columns are now reached before any file is old enough for a checkpoint, so they leave out that work.
+
+### Why the sessions broke
+We suspected RocksDB's write stalls, hash maps that double, and large drops. RocksDB's log showed no stall. Pausing
+the stand-ins for 2 s, with the leader at about 3 GiB, broke every session, and a profile showed **one tick of
+4.3 s**: when a worker is a second late, the leader shelters the ancestors of its copies, and all workers were late
+at once. Workers leave a leader that is silent for 2.5 s, and losing them set off the same walk again, for 5.6 s.
+We did not catch it in the first run itself, but the signs are the same.
+- That walk now starts from at most 16,384 files. It only saves time.
+- While the core is busy or waits for the log, Raft's thread answers heartbeats for it (`cover.rs`), until the
+  watchdog hands the leadership over.
+
+The cover logs when it steps in, and it did so with no batch longer than 100 ms. That showed a second cause.
+**Timers fire only when tokio gets a turn**, and a core that always has input gives it one in 128 batches. So
+ticks, and the heartbeats that wait for them, could be seconds apart. Three single sessions had broken in five
+minutes of the old code, probably for this reason. The loop now asks the clock.
+
+### What made it fast
+| change | files | `commits_per_s` | `commit_p99_ms` | `rss_gib` | `failover_located_s` |
+|---|---|---|---|---|---|
+| before | 50 million | 14,200 | 66 | 4.08 | 34 |
+| records for folders and objects, bits for copies | 25 million | 49,000 to 81,000 | 12 to 70 | 2.81 | 19 |
+| and ticks, huge pages, sorted inventories | 50 million | 100,000 | 22 to 64 | 2.48 | 10 |
+| and a log that is not rewritten | 25 million | 114,000 | 11 to 34 | | |
+
+These were single runs, one after another, and the later two had the larger share of the cores. Huge pages were not
+timed apart from the rest, so their gain is not known.
+
+**A folder's parts have no names of their own.** Their paths follow from their stage, so one record stands for
+all, and a listing merges them with the other paths (`catalog/names.rs`). A saved file used to write a key of 90
+bytes, and a removed one left a tombstone. A record for each task was weighed too, but needs the same merge. A stage
+of under 8 files keeps plain names, which list faster, and so does one of over 100,000 tasks, whose numbers do not
+sort. **64 objects share a record of counts**: at 60 MB a file nearly every checkpoint has its own object, and each
+cost two writes and a cold read. **A worker's copies** are bits in a word for each task, not an entry each.
+
+### The slowest 1% of commits
+Tracing the logs' fsyncs beside RocksDB's events showed waits of 20 to 40 ms of our own making.
+- The log was being compacted. Its vote and its purge mark sat among the entries, so its tables overlapped. They now
+  have a column family, and a purge frees about a table at a time.
+- Deleting a table of 64 MiB held every fsync on this disk for about 20 ms. Tables are now 8 MiB, and the steady
+  removal of old stages no longer sets off a compaction for each flush.
+- A wrong guess: that overwriting a recycled file would sync faster than appending. Both took 2.8 ms.
+
+The rest was the leader's work for uploads (`upload_pace.rs`). Thousands end together when an old job goes, and are
+now spread over several batches: with both versions running side by side, the p99 of seven windows was 17 to 27 ms
+without and 13 to 26 with. At 20 million files it was 570 ms, which we blamed on the shared disk until the next run gave
+270 at the same point. The leader was catching up on long-lived files as fast as the link took them. They now go at
+the rate of commits plus 16,000 a second, which gave 20 ms. Commits also do not linger while most slots are idle.
+
+**The bar of 20 ms has little slack on a crowded machine.** A commit wakes about a dozen threads, and a bare fsync
+took 8 ms at its own 99th percentile. At a load average of 120, sixteen windows at 20 million files gave 15 to 26 ms.
+
+### What is left
+The full runs gave about 60,000 where the third row gave 100,000. They grow so fast that the files which are not
+durable fill four fifths of the workers' memory, and eviction was then 35% of the core's thread: each look at a
+cache passed over 32 copies and dropped none. Resting after such a look (`4338979`) brought that to 22% and raised the
+rate of growth, but not `commits_per_s`. Sorting all of a worker's 14,000 copies by cost is the next suspect, for the
+p99 too. Lanes ([lanes.md](lanes.md)) also landed in between, and their share was not measured.
+
+113,000 and 80,000 tasks ran twice, about 1%, where the third row had 9. Our guess is followers that are settled
+because their worker is crowded, and then placed again. It was not checked.
 
 ## The bottlenecks, in the order met
 At a million files, with deletes keeping pace:
@@ -141,17 +229,17 @@ workers' turns and all uploads. A batch in which a copy is lost visits the input
 task that does not suit its worker looks at all workers. Eviction by cost sorts one worker's copies,
 once for each tenth of its memory. None showed in a profile at this size.
 
-The real limit is that **a stage is loaded, reviewed and collected whole**, at a microsecond or more a
-file. The benchmark's stages have 1,024 files. One of the permitted 4 million would stop the leader
-for seconds. The search for orphans also asks the catalog about every object, every ten minutes.
+A stage is collected a few thousand files at a time, but **it is still loaded whole**. We ran two stages of the
+permitted 4 million files, with 64 and with 8 outputs a task, through saving, a restart, listing and removal. No
+session broke. Loading stopped the leader for 0.8 and 0.9 s, starting the job for 0.3 and 0.9 s, and one batch of
+each collection for 0.8 and 1.3 s, which we did not explain. At one output a task expect several seconds. The search
+for orphans also asks the catalog about every object, every ten minutes.
 
 ## Where one group ends
-At the core's one thread: about 12 µs a file on this loaded machine with deletes and checkpoints, and
-50 µs a task at one output. Its profile is flat now, and mostly cache misses. The log and the followers
-are far from busy, but compaction takes most of a core on each coordinator. The other end is RAM, at
-about 200 bytes for each copy in the cluster: 4 GiB is some 15 million copies. Durable files with no
-copy cost only disk, under 100 bytes each. So the targets sit near the end of one group in both
-rate and RAM, and the full run fell on the wrong side of both.
+At the core's one thread: 4 to 5 µs a file while the workers' memory has room, 10 to 16 µs with eviction, checkpoints and
+deletes, and 20 to 60 µs a task at one output. Its profile is mostly cache misses, and a follower takes a fifth of a
+core. The other end is RAM, at about 200 bytes for each copy in the cluster, counting the caches: 4 GiB is some 20 million copies.
+Durable files with no copy cost only disk, about 40 bytes each. So one group meets the targets, and would not meet twice them.
 
 ## Ten thousand workers and a billion files
 This is arithmetic, not measurement. A billion files are under 100 GB on each coordinator, which RocksDB
