@@ -12,6 +12,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [lanes.md](lanes.md): keeping a chain of tasks in one slot, and the model that it was tuned on.
 - [background-cost.md](background-cost.md): what coordinators and checkpoints take from the jobs beside them.
 - [rivals.md](rivals.md): memory copies, write-through and Ray, and how each was made fast.
+- [separate-machines.md](separate-machines.md): the main job on up to 48 VMs, and what their network does to it.
 - [tail.md](tail.md): the slowest jobs when a rack is killed at the peak.
 
 ## Lineage and the budget
@@ -62,6 +63,8 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | `io`: `remote_read_share` | 0.75 | **0.74, 0.73, 0.70**; with 1 client, 0.84 or more |
 | `io`: `write_over_alluxio` | 4 | **1.4, 1.0, 1.1**; with 1 client, **3.6 to 3.9** |
 | `io`: copies that a hot file's first holder sends, of 31 | not the limit | 3, 3, 2 |
+| `machines` (`8b5c8b8`, 2 cores a worker): 16 and 48 workers, of linear from 4 | 0.80 | **4 were not run on this commit.** 48 are at 0.88 to 0.90 of linear from 16. Against an earlier run of 4: 0.89 and **0.78** |
+| `machines`: `over_two_copies` at 16 workers | 1.5 | 1.56, 1.57, and **no third pair**; with 4 cores a worker, **1.23, 1.18, 1.25** |
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
 | `sandbox`: `launch_overhead_ms`, `io_slowdown` | 5, 1.1 | 3.7, 1.03 (a shell pipeline 1.5, pandas 2.0, DuckDB 1.4) |
@@ -83,4 +86,4 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | planted bugs missed (an earlier commit) | 0 of 6 | 0 of 6 |
 | on 11 VMs, with power cuts: violations | 0 | 0, in 86 faults and 601,448 operations |
 
-Not built yet: the `tail` and `python` benchmarks, and speed on separate machines.
+Not built yet: the `tail` and `python` benchmarks.
