@@ -11,8 +11,8 @@ Commit `8b5c8b8`, seed 1, jobs an hour. No job failed and no output was wrong, h
 |--:|---|---|---|
 | 4 | no fault | **not run on this commit** | |
 | 16 | no fault | 1,856, 1,821 | |
-| 48 | no fault, the durable machine takes in 250 MB/s | 4,856, 4,942, 4,885 | 0.88 to 0.90 of linear from 16 |
-| 48 | no fault, it takes in 570 MB/s | 4,975, 4,840, 4,840 | 0.88 to 0.90 |
+| 48 | no fault, the durable machine can take in 250 MB/s | 4,856, 4,942, 4,885 | 0.88 to 0.90 of linear from 16 |
+| 48 | no fault, it can take in 570 MB/s | 4,975, 4,840, 4,840 | 0.88 to 0.90 |
 | 16 | rack lost | 1,811, 1,761, 1,675 | |
 | 16 | two copies, rack lost, alternately | 1,164, 1,125 | **1.56, 1.57**; with the read-back 1.43, 1.40 |
 | 16 of 4 cores | rack lost | 1,871, 1,781, 1,751 | |
