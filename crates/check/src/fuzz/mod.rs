@@ -5,6 +5,7 @@ mod arbitrary;
 mod checkpoints;
 mod leader;
 mod parsers;
+mod peers;
 mod ports;
 
 use std::{
@@ -59,6 +60,10 @@ enum Target {
     Requests,
     /// The same, and hostile reports from workers
     Reports,
+    /// Damaged messages to a coordinator from those of another cluster
+    Strangers,
+    /// Damaged messages between the coordinators of one cluster
+    Members,
 }
 
 impl Fuzz {
@@ -90,6 +95,8 @@ impl Fuzz {
                     Target::Checkpoints => runtime.block_on(storage.case(random)),
                     Target::Requests => leader::case(random, false),
                     Target::Reports => leader::case(random, true),
+                    Target::Strangers => note(runtime.block_on(peers::strangers(random))),
+                    Target::Members => note(runtime.block_on(peers::members(random))),
                 }));
                 let (place, what) = std::mem::take(&mut *LAST_PANIC.lock());
                 if !place.is_empty() && panics.insert(place.clone()) {
@@ -101,5 +108,13 @@ impl Fuzz {
         }
         println!("{}", serde_json::json!({"cases": cases, "panics": panics.len()}));
         Ok(panics.is_empty())
+    }
+}
+
+/// Counts another process's crash as a panic of this one. So is a case that could not be run.
+fn note(outcome: Result<Option<peers::Crash>>) {
+    let failure = |error| Some(("the fuzzer itself".to_owned(), format!("{error:#}")));
+    if let Some(crash) = outcome.unwrap_or_else(failure) {
+        *LAST_PANIC.lock() = crash;
     }
 }
