@@ -32,6 +32,12 @@ fn hostile_input_panics_nothing() {
 }
 
 #[test]
+fn damaged_messages_between_coordinators_panic_none() {
+    assert_eq!(check("fuzz members --seed 0 --cases 12 --duration 10m")["panics"], 0);
+    assert_eq!(check("fuzz strangers --seed 0 --cases 1")["panics"], 0);
+}
+
+#[test]
 fn every_test_that_the_list_of_promises_cites_exists() {
     let is_test = |word: &&str| word.matches('_').count() > 3 && !word.contains([' ', '/']);
     for name in include_str!("../../../docs/promises.md").split('`').filter(is_test) {

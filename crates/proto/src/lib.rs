@@ -11,7 +11,7 @@ mod token;
 pub use token::Token;
 
 /// Sent with every connection. Raise it with any change to a message, here or in the core.
-pub const WIRE_VERSION: u32 = 5;
+pub const WIRE_VERSION: u32 = 6;
 
 /// Names this machine, so that a client can tell which workers' Unix sockets it may reach.
 pub fn host_id() -> String {

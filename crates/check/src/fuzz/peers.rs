@@ -58,12 +58,13 @@ const HTTP2_HEADER_BYTES: usize = 9;
 const HTTP2_DATA_KIND: u8 = 0;
 const HTTP2_PAYLOAD_BYTES_MAX: usize = 16 << 10;
 const GRPC_HEADER_BYTES: usize = 5;
+const CHECKSUM_BYTES: usize = 16;
 
 /// Where a coordinator crashed, and what it said.
 pub(super) type Crash = (String, String);
 
-/// One cluster's messages go, damaged, to every method of a coordinator of another. It parses each
-/// in full, and has no reason to believe any.
+/// One cluster's messages go, damaged, to every method of a coordinator of another. Their checksums
+/// are made to fit, so it parses each in full, but it has no reason to believe any.
 pub(super) async fn strangers(random: &mut SmallRng) -> Result<Option<Crash>> {
     let mut cluster = Cluster::start(3, random).await?;
     cluster.restart_empty(0).await?;
@@ -81,7 +82,9 @@ pub(super) async fn strangers(random: &mut SmallRng) -> Result<Option<Crash>> {
     for (_, method) in (0..CALLS_TO_STRANGER).zip(METHODS.iter().cycle()) {
         let alike = by_length.values().choose(random).context("the relays saw no message")?;
         let mut body = alike.choose(random).cloned().unwrap_or_default();
+        body.truncate(body.len().saturating_sub(CHECKSUM_BYTES));
         mutate(random, &mut body);
+        body.extend(twox_hash::XxHash3_128::oneshot(&body).to_le_bytes());
         let (route, codec) = (format!("/regrow.Peer/{method}").parse()?, Postcard::default());
         caller.ready().await?;
         let call = caller.unary::<_, (), _>(tonic::Request::new(Raw(body)), route, codec);
@@ -95,7 +98,7 @@ pub(super) async fn strangers(random: &mut SmallRng) -> Result<Option<Crash>> {
 }
 
 /// A cluster's own calls and answers are damaged on their way, through an election and a catch-up.
-/// Those that still parse are believed.
+/// Raft would believe those that still parse.
 pub(super) async fn members(random: &mut SmallRng) -> Result<Option<Crash>> {
     let mut cluster = Cluster::start(3, random).await?;
     cluster.tap.lock().is_damaging = true;

@@ -1,5 +1,6 @@
 //! The service that coordinators offer each other: Raft's messages, and those of rule 9.
 
+mod codec;
 mod network;
 mod server;
 mod snapshot;
