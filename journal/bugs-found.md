@@ -260,3 +260,12 @@ worker's memory had the same flaw, which took a worker that lied about its slots
 also sums over its worker's attempts, so one that claimed billions of slots kept the leader busy for minutes. The leader now
 uses at most 1,024 of a worker's slots. The fuzzer still sets no deadline for a case.
 Test: `the_runs_of_the_largest_stage_can_stop_waiting_for_one_file_one_by_one`.
+
+## A damaged message between coordinators was believed
+
+Found within 15 seconds of first fuzzing those messages, through relays between three real coordinators. One that still
+parsed went straight to Raft, which trusts its peers, and it panicked in every one of 11 short runs, always when it looked
+up the first entry to apply. Damaged writes inside an entry would have reached a follower's state the same way, unseen.
+Only TCP's checksum stood in between. Now each message ends with a checksum of its own, and a damaged one counts as lost:
+100 cases had no panic. **Not fixed:** a sender that has the token and the cluster's id, and lies under a right checksum, can
+still do this. Raft does not tolerate liars. Test: `damaged_messages_between_coordinators_panic_none`.

@@ -67,7 +67,7 @@ impl<Sent, Received: DeserializeOwned> Decoder for Checked<Sent, Received> {
         let whole = message.split_last_chunk().filter(|(bytes, sum)| checksum(bytes) == **sum);
         let Some((bytes, _)) = whole else {
             tracing::warn!("refused a damaged message from a coordinator; check the network");
-            return Err(Status::data_loss("the message was damaged on its way"));
+            return Err(Status::invalid_argument("the message was damaged on its way"));
         };
         postcard::from_bytes(bytes)
             .map(Some)
