@@ -63,7 +63,7 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | `io`: `remote_read_share` | 0.75 | **0.74, 0.73, 0.70**; with 1 client, 0.84 or more |
 | `io`: `write_over_alluxio` | 4 | **1.4, 1.0, 1.1**; with 1 client, **3.6 to 3.9** |
 | `io`: copies that a hot file's first holder sends, of 31 | not the limit | 3, 3, 2 |
-| `machines` (`8b5c8b8`, 2 cores a worker): 16 and 48 workers, of linear from 4 | 0.80 | **4 were not run on this commit.** 48 are at 0.88 to 0.90 of linear from 16. Against an earlier run of 4: 0.89 and **0.78** |
+| `machines` (`8b5c8b8`, 2 cores a worker): 16 and 48 workers, of linear from 4 | 0.80 | 16: 0.90, 0.88, and no third run. 48: **0.781, 0.795, 0.786**, 0.800, **0.779, 0.779** |
 | `machines`: `over_two_copies` at 16 workers | 1.5 | 1.56, 1.57, and **no third pair**; with 4 cores a worker, **1.23, 1.18, 1.25** |
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |

@@ -9,19 +9,23 @@ Commit `8b5c8b8`, seed 1, jobs an hour. No job failed and no output was wrong, h
 
 | workers | run | jobs an hour | |
 |--:|---|---|---|
-| 4 | no fault | **not run on this commit** | |
-| 16 | no fault | 1,856, 1,821 | |
-| 48 | no fault, the durable machine can take in 250 MB/s | 4,856, 4,942, 4,885 | 0.88 to 0.90 of linear from 16 |
-| 48 | no fault, it can take in 570 MB/s | 4,975, 4,840, 4,840 | 0.88 to 0.90 |
+| 4 | no fault | 518, 531, 497 | linear is from their median |
+| 16 | no fault | 1,856, 1,821 | 0.90, 0.88 of linear |
+| 48 | no fault, the durable machine can take in 250 MB/s | 4,856, 4,942, 4,885 | **0.781, 0.795, 0.786** |
+| 48 | no fault, it can take in 570 MB/s | 4,975, 4,840, 4,840 | 0.800, **0.779, 0.779** |
 | 16 | rack lost | 1,811, 1,761, 1,675 | |
 | 16 | two copies, rack lost, alternately | 1,164, 1,125 | **1.56, 1.57**; with the read-back 1.43, 1.40 |
 | 16 of 4 cores | rack lost | 1,871, 1,781, 1,751 | |
 | 16 of 4 cores | two copies, rack lost, alternately | 1,526, 1,511, 1,399 | **1.23, 1.18, 1.25**; with the read-back 1.18, 1.15, 1.16 |
 
-**Neither bar is shown to be met.** The VMs' allowance ran out before the runs at 4 workers and the end of the third round
-at 16.
-- The bar is 80% of linear from 4 workers. The only run at 4 was on an earlier commit and slower VMs, and gave 518. Against
-  that, 16 are at 0.89 and 48 at **0.78**, so 48 may well miss.
+**48 workers miss the bar for scaling, and the bar over two copies is not shown to be met.** The VMs' allowance ran out
+before the end of the third round at 16. The runs at 4 were made later, on other VMs.
+- The bar is 80% of linear from 4 workers. Both runs at 16 meet it. At 48 it is 4,973 jobs an hour: five runs of six miss
+  it, and the worst is at **0.78**. Against the best run at 4, the worst at 16 is at 0.86 and the worst at 48 at **0.76**;
+  against the slowest run at 4, they are at 0.92 and 0.81. From 16 workers, 48 are at 0.88 to 0.90 of linear.
+- The sizes are not quite alike. The 4 drew faster VMs and have a longer budget (both below), which counts against the larger
+  sizes. But their mean job writes 5.73 GB, against 5.31 at 16 and 5.23 at 48, which counts for them: in bytes an hour, the
+  worst runs are at 0.81 and **0.71** of linear.
 - 1.5x over two copies holds in two pairs with workers of 2 cores. The third run with a rack lost has no partner, and
   would be at **1.49** and **1.44** of the other two.
 - **With 4 cores a worker it is only 1.2x.** This network's tunnels run on the VMs' own cores. Two copies move 128 MB/s
@@ -30,13 +34,14 @@ at 16.
   larger ratio is that of a network which costs much CPU, and a good network card would probably give less than either.
 
 ## The hardware
-AMD EPYC VMs with 4 GiB a core: 2 cores for a worker or a coordinator, and 4 for the durable service at 16 workers. At
-48 it had 8 cores in the first three runs and 2 in the others. Workers are dealt into 8 racks.
+AMD EPYC VMs with 4 GiB a core: 2 cores for a worker or a coordinator, and 4 for the durable service at 16 workers (2 at 4).
+At 48 it had 8 cores in the first three runs and 2 in the others. Workers are dealt into 8 racks.
 
 | measured just before | least | median | most |
 |---|--:|--:|--:|
 | one operator alone, ms for 10 MiB, the 48 workers | 33 | 42 | 56 |
 | the same, the 16 | 35 | 40.5 | 54 |
+| the same, the 4, whose network was not measured | 34 | 36 | 49 |
 | one TCP stream (`iperf3`), MB/s, the 48 | 76 | 187 | 256 |
 | the same, the 16 | 102 | 208 | 296 |
 | eight streams into one VM, MB/s, five VMs | 248 | 419 | 569 |
@@ -47,6 +52,7 @@ settings too, so we cannot tell which of these did it. Compare only runs that we
 
 | workers | budget | memory a worker | durable rate |
 |--:|--:|--:|--:|
+| 4 | 3.04 s | 696 MiB | 46 MB/s |
 | 16 | 1.88 s | 437 MiB | 185 MB/s |
 | 48 | 1.81 s | 404 MiB | 537 MB/s |
 
