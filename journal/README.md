@@ -49,14 +49,16 @@ durable storage. An entry's figures are of the code as it then was.
 
 ## Bars
 
-Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are in bold.
+Misses are in bold. The entries and [docs/performance.md](../docs/performance.md) name each run's machine. Rows that name no
+commit are of `c8f9900`.
 
 | what | bar | measured |
 |---|---|---|
-| `pipelines`, three runs: `share_rack_loss` | 0.70 | 0.826, 0.787, 0.761 |
-| `pipelines`: `share` | 0.80 | **0.763, 0.747, 0.767** |
-| `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.928, 0.920** |
+| `pipelines` (`4338979`, `5a56cbf`), three runs: `share_rack_loss` | 0.70 | 0.817, 0.863, 0.916 |
+| `pipelines`: `share` | 0.80 | 0.865, 0.875, and 1.09 on a VM that sped up |
+| `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.938, 0.957**, and 1.19 in that same run |
 | `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
+| `tail` (`4338979`, 8 slots), 1,008 jobs: `p99_over_no_fault` | 1.5 | 1.13; with the leader killed too, 1.17 |
 | `rivals` | 1.1, 1.3, 4, 1.25 | On 8 cores (`4e29d88`): **1.07**, 1.71, 8.98, 1.42; a second run of two copies gave **0.94** |
 | `io` (`b0fa4b1`, 8 cores), three runs: `write_share` | 0.6 | 0.66, **0.57, 0.59** |
 | `io`: `local_read_share` | 0.85 | **0.64, 0.55, 0.63**; with 8 clients, 0.90 or more |
@@ -68,8 +70,8 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
 | `sandbox`: `launch_overhead_ms`, `io_slowdown` | 5, 1.1 | 3.7, 1.03 (a shell pipeline 1.5, pandas 2.0, DuckDB 1.4) |
-| `marlow`: `worst_exposure_over_budget` | 1 | 1.000 |
-| `marlow`: `slowdown_p99` | 1.25 | 1.23; one commit earlier, two other seeds gave **1.26** and 1.20 |
+| `marlow` (`4338979`): `worst_exposure_over_budget` | 1 | 1.000 |
+| `marlow`: `slowdown_p99` | 1.25 | 1.18; two other seeds, a little earlier, gave 1.19 and 1.13 |
 | `marlow`: `bytes_over_optimum` | 1.6 | 1.46 |
 | `recovery`: `budget_violations`, `lost_files` | 0, 0 | 0, 0 |
 | `recovery`: `first_read_p99_over_budget` | 2 | 1.23 for a killed rack; **3.7** for a frozen one, and **3.7** for all workers |
@@ -86,4 +88,4 @@ Measured on 32-core VMs, on commit `c8f9900` unless another is named. Misses are
 | planted bugs missed (an earlier commit) | 0 of 6 | 0 of 6 |
 | on 11 VMs, with power cuts: violations | 0 | 0, in 86 faults and 601,448 operations |
 
-Not built yet: the `tail` and `python` benchmarks.
+Not built yet: the `python` benchmark.

@@ -132,3 +132,17 @@ Every run, in the order in which they were made:
 | 362618176 | `5d5970e` | 4184 | 3095 | 0.740 | 33 | 37 | 273 |
 | 362618176 | `cbbd775` | 4346 | 2876 | 0.662 | 58 | 272 | 389 |
 | 362618176 | `c8f9900` | 4456 | 3357 | 0.753 | 89 | 58 | 353 |
+
+## After the speed work, at full size
+On a 32-core Intel Xeon VM, where the system's tmpfs is nearly as fast as huge pages. On the AMD VM above it was a fifth slower.
+
+| commit | seed | jobs an hour: no store | system tmpfs | regrow | rack lost | share | share_rack_loss | share_of_system_tmpfs | reruns on read-back |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `4338979` | 1067335268 | 3880 | 3578 | 3357 | 3168 | 0.865 | 0.817 | 0.938 | 1411, 1436 |
+| `5a56cbf` | 2337864966 | 3611 | 3305 | 3161 | 3117 | 0.875 | 0.863 | 0.957 | 1342, 1458 |
+| `5a56cbf` | 4061566373 | 3685 | 3371 | 4022 | 3375 | 1.091 | 0.916 | 1.193 | 0, 630 |
+
+No output was wrong and no job failed. **The third row is not a gain.** regrow does all that the no-store run does and more, so
+the VM must have become faster in the meantime, and that may flatter the other rows too. An earlier run is left out, since
+other work shared the machine during its no-store runs: it gave 1.09, 0.98 and 1.67. On the AMD VM, running nothing else, four
+runs of an hour earlier gave shares of 0.82 to 0.91 ([main-job-speed.md](main-job-speed.md) has their times).

@@ -258,7 +258,7 @@ passed as any other. The runs that wait for one lost file were a list, and each 
 millions of tasks and one shared input, that is the square. They are an ordered set now. The runs that wait for a
 worker's memory had the same flaw, which took a worker that lied about its slots to reach. Sending a task
 also sums over its worker's attempts, so one that claimed billions of slots kept the leader busy for minutes. The leader now
-uses at most 1,024 of a worker's slots. The fuzzer still sets no deadline for a case.
+uses at most 1,024 of a worker's slots, and that case, with its millions of tasks, takes a minute in all. The fuzzer still sets no deadline for a case.
 Test: `the_runs_of_the_largest_stage_can_stop_waiting_for_one_file_one_by_one`.
 
 ## A damaged message between coordinators was believed

@@ -83,3 +83,7 @@ It was still over the bar, so we looked again at when a job leaves its rack ([ch
 | 70%, and the same | 1.23 | 1.28 | 5,100 | 7.6 |
 
 Whole days then gave **1.18, 1.19 and 1.13**. Early cuts narrow the spread, but write 7% more, and were not kept.
+
+One cost remains. A follower that is settled because its worker has filled up has already begun, and runs again elsewhere. In
+`./dev bench metadata`, whose workers are full, about 1% of tasks now run twice, where almost none did. We take this
+for the cause, but have not confirmed it.

@@ -110,3 +110,18 @@ The reruns fell little, and the jobs were no faster, so it was taken out again. 
 So we let two and three times as many bytes be in flight. In the model, with commits as slow as lingering makes them, that
 took reruns on read-back from 570 to 340 and 420. On real processes, on 8 slots, the link was 89 and 91% full as it was, 87 and 93%
 with twice the window and 89 and 90% with three times. The window stays. Why the link is only 80% full on 32 slots is open.
+
+## What is next
+The machine in mid-run, on the 32-core AMD VM, once all of the above was in:
+
+| | share of the machine |
+|---|--:|
+| the programs, with their side of each trap and preemption (about 2) | 86 |
+| workers: hashing (1.5), fetching, serving, uploading, freeing | 5.9 |
+| sandbox launchers and tracers | 4.0 |
+| coordinators, workers' sessions and the durable service | 2.3 |
+| idle | 1.6 |
+
+No one step is large any more. The tracer with its side of the traps is still the largest, and is why regrow does not
+match the system's tmpfs on a machine where that is fast. The larger loss is off the clock: results that were evicted before
+the link reached them, and those that come back at the link's rate, take the share from 0.87 to 0.70 if every one is read at once.

@@ -13,7 +13,7 @@ bar for `p99_over_no_fault` is 1.5.
 | Failed jobs drop out of the percentile. | They are infinite, and so is a job with one wrong output. |
 | One run always has the warmer machine. | The order of the three runs turns with the seed. |
 
-One way remains: on one machine the dead rack's cores go on serving the others ([rivals.md](rivals.md)).
+One way remains: on one machine the dead rack's cores go on serving the coordinators and the durable service.
 
 The mean load is 60% of what that very workload achieved with no store, minutes before. Arrivals are a Poisson
 process whose rate goes from half of the mean to one and a half times it and back. So the middle of an episode offers
@@ -42,3 +42,23 @@ regrow shortens both tails, and may well *raise* this ratio, as there will be le
 
 A third episode was thrown away. The clusters' folders, kept for their traces, had filled the VM's disk, and its run
 with no fault stood at the gate, with `regrow status` saying that the durable service's disk was full.
+
+## The full run
+Commit `4338979`: 63 episodes with seeds of their own, three on each of 21 VMs of 8 cores. Of the 1,008 jobs, 321 were in
+the cluster when its rack was killed. None failed, and no output was wrong.
+
+| | no fault | rack | rack and leader |
+|---|--:|--:|--:|
+| median job, s | 11.4 | 12.1 | 14.7 |
+| 99th percentile, s | 31.1 | 35.0 | 36.4 |
+| **over no fault** (the bar is 1.5) | | **1.13** | **1.17** |
+| the same, nine times in ten | | 0.99 to 1.20 | 1.11 to 1.24 |
+| 99th percentile of a job over itself | | 1.78 | 2.33 |
+| tasks rebuilt | 8 | 1,901 | 5,028 |
+
+The bar is met, but the last ratio is the one that a user whose job was hit would feel. The tail with no fault is a long
+queue, which hides much of the loss. Killing the leader too reran 2.6 times as many tasks and slowed the *median* job by
+29%, which is more than an election of two seconds explains. We have not looked into why. Our guess is that workers go on
+for a moment with no leader to shelter what the lost files would be regrown from.
+
+It was run only on 8 slots, where a rack is one worker and one job can fill the cluster.
