@@ -59,7 +59,10 @@ commit are of `c8f9900`.
 | `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.938, 0.957**, and 1.19 in that same run |
 | `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
 | `tail` (`4338979`, 8 slots), 1,008 jobs: `p99_over_no_fault` | 1.5 | 1.13; with the leader killed too, 1.17 |
-| `rivals` | 1.1, 1.3, 4, 1.25 | On 8 cores (`4e29d88`): **1.07**, 1.71, 8.98, 1.42; a second run of two copies gave **0.94** |
+| `rivals` (`4338979`), three runs: `over_two_copies` | 1.1 | **0.99, 1.03**, 1.19 |
+| `rivals`: `over_three_copies` | 1.3 | **1.11, 1.17, 1.26** |
+| `rivals`: `over_write_through` | 4 | 10.2, 10.0, 10.8 |
+| `rivals`: `over_ray` | 1.25 | **1.23**, 1.32, 1.47 |
 | `io` (`b0fa4b1`, 8 cores), three runs: `write_share` | 0.6 | 0.66, **0.57, 0.59** |
 | `io`: `local_read_share` | 0.85 | **0.64, 0.55, 0.63**; with 8 clients, 0.90 or more |
 | `io`: `remote_read_share` | 0.75 | **0.74, 0.73, 0.70**; with 1 client, 0.84 or more |

@@ -157,3 +157,22 @@ dropped every copy of a result once it was durable, and had to read all through 
 there is room. In five runs of 8 jobs regrow was then at **0.81 to 0.94** of two copies, against 0.91 to 1.01 without the
 read-back. The rival drops each intermediate file when it has been read, and so has the room. regrow's memory is fuller,
 2.5 GB on average against 1.6, and it evicts results.
+
+## At full size, after the speed work
+Commit `4338979` on a 32-core AMD VM running nothing else, three seeds. Each worker now has a core of its own, the rivals' too.
+No job failed and no output was wrong. Memory is the peak.
+
+| | share | regrow over it | bar | the same with the read-back | memory, GB | network, GB |
+|---|---|---|--:|---|--:|--:|
+| regrow | 0.79, 0.80, 0.86 | | | | 11.4 to 11.8 | 82 to 88 |
+| two copies | 0.80, 0.78, 0.72 | **0.99, 1.03**, 1.19 | 1.1 | 0.87, 0.95, 1.06 | 10.3 to 10.7 | 390 to 404 |
+| three copies | 0.71, 0.69, 0.68 | **1.11, 1.17, 1.26** | 1.3 | 1.01, 1.09, 1.16 | 11.6 to 12.3 | 737 to 766 |
+| write-through | 0.08 | 10.2, 10.0, 10.8 | 4 | 8.1, 7.5, 8.5 | 3.3 to 3.4 | 345 to 367 |
+| Ray | 0.64, 0.61, 0.58 | **1.23**, 1.32, 1.47 | 1.25 | 0.99, 1.00, 1.17 | 8.7 to 9.6 | 19 to 34 |
+
+**Three of the four bars are missed.** The rivals with copies gained from nearly all of the speed work, as the profile above
+said they would: they share our transfers, hashing and launcher. One more copy over loopback now costs about a tenth of the share,
+and our tracer, log and checkpoints cost about as much ([main-job-speed.md](main-job-speed.md) has the profile). Losing a rack at half
+time caps any share at about 0.93, so 1.3 times three copies, which is 0.90, would leave 3% for all that the store does.
+What lineage does save is network: 4.5 times fewer bytes than two copies. That shows where bytes cost something
+([separate-machines.md](separate-machines.md)). The sweep of task sizes above was not repeated.
