@@ -85,10 +85,10 @@ commit are of `c8f9900`.
 | `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` (the worse run) | 4, 250, 3, 10 | 2.80, 42, 1.6, 1.3 |
 | `scale`: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.1 |
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.07, 1.25, 1.46 |
-| `faults`, two runs of 30 minutes: `faults`, `operations` | 300, 1,000,000 | 545 and 536; 3.3 and 3.2 million |
-| `faults`: `violations` | 0 | 0 with seed 4; **2** with a new seed, both one bug, since fixed ([bugs-found.md](bugs-found.md)) |
-| simulator: seeds with a violation | 0 of 10,000 | 0 of 10,000 |
-| planted bugs missed (an earlier commit) | 0 of 6 | 0 of 6 |
-| on 11 VMs, with power cuts: violations | 0 | 0, in 86 faults and 601,448 operations |
+| `faults`, 30 minutes on 8 cores (`4338979`; `5a56cbf` but for one status code): `faults`, `operations` | 300, 1,000,000 | 525, 541; 2.8 and 3.1 million |
+| `faults`: `violations` | 0 | 0, 0; **another run lost its VM and has no verdict** ([fault-check.md](fault-check.md#after-the-last-fixes)) |
+| simulator (`4338979`, the same core as now): seeds with a violation | 0 of 10,000 | 0 of 10,000 |
+| planted bugs missed (before the last fixes) | 0 of 6 | 0 of 7 |
+| on 11 VMs, with power cuts (`5a56cbf`): violations | 0 | 0, in 49 faults and 583,217 operations |
 
 Not built yet: the `python` benchmark.

@@ -139,3 +139,39 @@ ever half written.
 `regrow doctor` passed on every VM (Linux 6.18, AMD EPYC, 2 cores for a server). One TCP stream between two of them
 carried 191, 274 and 303 MB/s for three pairs. That is through tunnels that use the VMs' own cores, so it varies, and
 they are no place to measure speed.
+
+## After the last fixes
+
+The last fix, `5a56cbf`, put a checksum on the messages between coordinators. `4338979` is the store just before it.
+Each long run had a VM of 8 cores, and 30 minutes of faults.
+
+| commit | seed | faults | operations | rebuilds | recovery | peak memory | violations |
+|---|---|---|---|---|---|---|---|
+| 4338979 | 4094194521 | 525 | 2,800,706 | 140,877 | 64 s | 0.991 | 0 |
+| 4338979 | 3542442585 | | | | | | **no verdict** |
+| 5a56cbf, but for one status code | 195238848 | 541 | 3,091,702 | 188,154 | 64 s | 1.002 | 0 |
+
+The second run's VM was lost before the run ended, with its record. It was either taken back or out of memory, and we
+cannot tell which. Another of these runs was using 3.4 of its VM's 32 GB after 20 minutes. That seed was not run again, so
+its longest run with a verdict is still the 16 minutes above. The bar for peak memory is 1.05.
+
+**On 11 VMs,** `5a56cbf` had the fault run's own settings, with one and three slots in turn. Seed 51648 gave 49 faults in five
+minutes: 25 power cuts, 14 partitions (7 one-way), 3 spells of packet loss, 2 slow disks and 5 pauses. Every file was then read, and
+read again after a cut of all ten servers. Memory was not measured.
+
+| run | operations | jobs | rebuilds | worst exposure | unsynced files dropped | violations |
+|---|---|---|---|---|---|---|
+| with a faulty script | 98,248 | 298 | 5,260 | 0.9999 | 48 of 51 | 0 |
+| the same plan, with the script mended | 583,217 | 2,849 | 40,564 | 0.9998 | 79 of 83 | 0 |
+
+**The first run passed and showed little.** The script that restarts a node asked `kill -0` whether it was still running, which
+is also true of a killed process that is not yet reaped. So it made only 51 of 83 restarts, and the cluster had no leader
+for over four of the five minutes. Its verdict was clean all the same; it was noticed because nothing answered after the last cut. The
+second run made all 83, and read every file in 31 s and again in 45 s. No node panicked or ended by itself in either.
+
+**The fuzzers** ran for 5 minutes each on `4338979`, with no panic: 21,052,958 cases of wire frames, 10,486,978 of job files, 5,882 of
+checkpoints, 39,873 of requests and 38,539 of reports. The new `members` fuzzer **panicked** that commit
+([bugs-found.md](bugs-found.md)). On the fix it ran 100 cases, and `strangers` 74,000 calls, with no panic.
+
+**The simulator** had no failure in 10,000 seeds on `4338979`, and the core has not changed since. **The planted bugs** were not
+run again: all seven were caught before the last fixes.
