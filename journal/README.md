@@ -72,19 +72,20 @@ commit are of `c8f9900`.
 | `machines`: `over_two_copies` at 16 workers | 1.5 | 1.56, 1.57, and **no third pair**; with 4 cores a worker, **1.23, 1.18, 1.25** |
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
-| `sandbox`: `launch_overhead_ms`, `io_slowdown` | 5, 1.1 | 3.7, 1.03 (a shell pipeline 1.5, pandas 2.0, DuckDB 1.4) |
+| `sandbox` ([launch-cost.md](launch-cost.md), 8 cores): `launch_overhead_ms` | 5 | 0.7 (a shell pipeline is 1.7 times slower, pandas 1.3, DuckDB 1.4) |
+| `sandbox`: `io_slowdown` | 1.1 | 1.03 |
 | `marlow` (`4338979`): `worst_exposure_over_budget` | 1 | 1.000 |
 | `marlow`: `slowdown_p99` | 1.25 | 1.18; two other seeds, a little earlier, gave 1.19 and 1.13 |
 | `marlow`: `bytes_over_optimum` | 1.6 | 1.46 |
-| `recovery`: `budget_violations`, `lost_files` | 0, 0 | 0, 0 |
-| `recovery`: `first_read_p99_over_budget` | 2 | 1.23 for a killed rack; **3.7** for a frozen one, and **3.7** for all workers |
-| `recovery`: `rerun_over_minimum` | 1.2 | 1.13; on `7bce8fe`, **1.43** for a frozen rack |
-| `pressure`: `failed_jobs`, `lost_files`, `peak_memory_over_limit` | 0, 0, 1.05 | 0, 0, 1.01 |
-| `metadata`, at 50 million, on `9449731` and with `4338979`: `commits_per_s` | 50,000 | 62,200, 58,900 |
-| `metadata`: `commit_p99_ms` | 20 | 19.2, **24.7** |
-| `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` (the worse run) | 4, 250, 3, 10 | 2.80, 42, 1.6, 1.3 |
-| `scale`: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.1 |
-| `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.07, 1.25, 1.46 |
+| `recovery` (`5a56cbf`, 8 cores): `budget_violations`, `lost_files` | 0, 0 | 0, 0 |
+| `recovery`: `first_read_p99_over_budget` | 2 | 1.53 for a killed rack; **3.2** for a frozen one, and **3.7** for all workers |
+| `recovery`: `rerun_over_minimum` | 1.2 | 1.03; on `7bce8fe`, **1.43** for a frozen rack |
+| `pressure` (`5a56cbf`, 8 cores): `failed_jobs`, `lost_files`, `peak_memory_over_limit` | 0, 0, 1.05 | 0, 0, 1.00 |
+| `metadata` (`5a56cbf`), at 50 million: `commits_per_s` | 50,000 | 114,200; earlier, on 14 shared cores, 62,200 and 58,900 |
+| `metadata`: `commit_p99_ms` | 20 | 9.9; in those runs, 19.2 and **24.7** |
+| `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.87, 42, 1.6, 1.0 |
+| `scale` (`5a56cbf`), two runs: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.6 |
+| `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.24, 1.16; earlier, on a shared machine, 1.07 to 1.46 |
 | `faults`, 30 minutes on 8 cores (`4338979`; `5a56cbf` but for one status code): `faults`, `operations` | 300, 1,000,000 | 525, 541; 2.8 and 3.1 million |
 | `faults`: `violations` | 0 | 0, 0; **another run lost its VM and has no verdict** ([fault-check.md](fault-check.md#after-the-last-fixes)) |
 | simulator (`4338979`, the same core as now): seeds with a violation | 0 of 10,000 | 0 of 10,000 |
