@@ -15,18 +15,21 @@ Commit `8b5c8b8`, seed 1, jobs an hour. No job failed and no output was wrong, h
 | 48 | no fault, it can take in 570 MB/s | 4,975, 4,840, 4,840 | 0.800, **0.779, 0.779** |
 | 16 | rack lost | 1,811, 1,761, 1,675 | |
 | 16 | two copies, rack lost, alternately | 1,164, 1,125 | **1.56, 1.57**; with the read-back 1.43, 1.40 |
+| 16, a third round on other VMs | no fault; rack lost; two copies | 2,429; 2,245; 1,407 | 1.17 of linear; **1.60**, with the read-back 1.44 |
 | 16 of 4 cores | rack lost | 1,871, 1,781, 1,751 | |
 | 16 of 4 cores | two copies, rack lost, alternately | 1,526, 1,511, 1,399 | **1.23, 1.18, 1.25**; with the read-back 1.18, 1.15, 1.16 |
 
-**48 workers miss the bar for scaling, and the bar over two copies is not shown to be met.** The VMs' allowance ran out
-before the end of the third round at 16. The runs at 4 were made later, on other VMs.
-- The bar is 80% of linear from 4 workers. Both runs at 16 meet it. At 48 it is 4,973 jobs an hour: five runs of six miss
+**48 workers miss the bar for scaling. The bar over two copies is met with 2 cores a worker, and missed with 4.** The third
+round at 16 was cut short and made again later, and the runs at 4 were made later too, each on other VMs.
+- The same commit and settings were a third faster in that last round. So the VMs decide more of any figure for scaling than
+  the distance to the bar is, and only the ratios within one round can be relied on.
+- The bar is 80% of linear from 4 workers. All runs at 16 meet it. At 48 it is 4,973 jobs an hour: five runs of six miss
   it, and the worst is at **0.78**. Against the best run at 4, the worst at 16 is at 0.86 and the worst at 48 at **0.76**;
-  against the slowest run at 4, they are at 0.92 and 0.81. From 16 workers, 48 are at 0.88 to 0.90 of linear.
+  against the slowest run at 4, they are at 0.92 and 0.81. From the first two runs at 16, 48 are at 0.88 to 0.90 of linear.
 - The sizes are not quite alike. The 4 drew faster VMs and have a longer budget (both below), which counts against the larger
   sizes. But their mean job writes 5.73 GB, against 5.31 at 16 and 5.23 at 48, which counts for them: in bytes an hour, the
   worst runs are at 0.81 and **0.71** of linear.
-- 1.5x over two copies holds in two pairs with workers of 2 cores. The third run with a rack lost has no partner, and
+- 1.5x over two copies holds in three pairs with workers of 2 cores. The run that was cut short has no partner, and
   would be at **1.49** and **1.44** of the other two.
 - **With 4 cores a worker it is only 1.2x.** This network's tunnels run on the VMs' own cores. Two copies move 128 MB/s
   each way for each worker, and regrow 32 in and 44 out. On 2 cores that slows the rival's tasks: in an earlier trace they
@@ -47,8 +50,8 @@ At 48 it had 8 cores in the first three runs and 2 in the others. Workers are de
 | eight streams into one VM, MB/s, five VMs | 248 | 419 | 569 |
 
 A VM's speed also drifts. The same 16 VMs wrote 10 to 15% less for each second in a task three minutes later, and the
-first run of all, with no fault, gave 2,305 jobs an hour, which none has matched. It had another commit and other
-settings too, so we cannot tell which of these did it. Compare only runs that were made alternately.
+first run of all, with no fault, gave 2,305 jobs an hour, which the next runs did not match. It had another commit and other
+settings too, but the later round at 2,429 says that it was the VMs. Compare only runs that were made alternately.
 
 | workers | budget | memory a worker | durable rate |
 |--:|--:|--:|--:|
