@@ -54,9 +54,9 @@ commit are of `c8f9900`.
 
 | what | bar | measured |
 |---|---|---|
-| `pipelines` (`4338979`, `5a56cbf`), three runs: `share_rack_loss` | 0.70 | 0.817, 0.863, 0.916 |
-| `pipelines`: `share` | 0.80 | 0.865, 0.875, and 1.09 on a VM that sped up |
-| `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.938, 0.957**, and 1.19 in that same run |
+| `pipelines` (`4338979`, `5a56cbf`), three runs: `share_rack_loss` | 0.70 | 0.817, 0.863, 0.916 on Intel; in `rivals`, on AMD, 0.790, 0.803, 0.856 |
+| `pipelines`: `share` | 0.80 | 0.865, 0.875, and 1.09 on a VM that sped up; on AMD, 0.861, 0.809, 0.851 |
+| `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.938, 0.957**, and 1.19 in that same run; on AMD, **0.947**, 1.025, 1.080 |
 | `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
 | `tail` (`4338979`, 8 slots), 1,008 jobs: `p99_over_no_fault` | 1.5 | 1.13; with the leader killed too, 1.17 |
 | `rivals` (`4338979`), three runs: `over_two_copies` | 1.1 | **0.99, 1.03**, 1.19 |

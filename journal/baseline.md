@@ -146,3 +146,12 @@ No output was wrong and no job failed. **The third row is not a gain.** regrow d
 the VM must have become faster in the meantime, and that may flatter the other rows too. An earlier run is left out, since
 other work shared the machine during its no-store runs: it gave 1.09, 0.98 and 1.67. On the AMD VM, running nothing else, four
 runs of an hour earlier gave shares of 0.82 to 0.91 ([main-job-speed.md](main-job-speed.md) has their times).
+
+The same commit, `5a56cbf`, on the 32-core AMD VM, with no rack lost. In the first run the VM's cores waited for the host's
+for 165 s in all, and in the others for under 20.
+
+| seed | jobs an hour: no store | system tmpfs | regrow | share | share_of_system_tmpfs | share with the read-back |
+|--:|--:|--:|--:|--:|--:|--:|
+| 2253403791 | 3760 | 3418 | 3237 | 0.861 | 0.947 | 0.689 |
+| 1851479076 | 4094 | 3230 | 3312 | 0.809 | 1.025 | 0.666 |
+| 1798139708 | 4082 | 3217 | 3476 | 0.851 | 1.080 | 0.715 |
