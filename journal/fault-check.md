@@ -150,6 +150,7 @@ Each long run had a VM of 8 cores, and 30 minutes of faults.
 | 4338979 | 4094194521 | 525 | 2,800,706 | 140,877 | 64 s | 0.991 | 0 |
 | 4338979 | 3542442585 | | | | | | **no verdict** |
 | 5a56cbf, but for one status code | 195238848 | 541 | 3,091,702 | 188,154 | 64 s | 1.002 | 0 |
+| 5a56cbf | 2076310366 | 541 | 2,679,101 | 141,290 | 53 s | 0.993 | 0 |
 
 The second run's VM was lost before the run ended, with its record. It was either taken back or out of memory, and we
 cannot tell which. Another of these runs was using 3.4 of its VM's 32 GB after 20 minutes. That seed was not run again, so
