@@ -86,8 +86,8 @@ commit are of `c8f9900`.
 | `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.87, 42, 1.6, 1.0 |
 | `scale` (`5a56cbf`), two runs: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.6 |
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.24, 1.16; earlier, on a shared machine, 1.07 to 1.46 |
-| `faults`, 30 minutes on 8 cores (`5a56cbf`): `faults`, `operations` | 300, 1,000,000 | 541; 2.7 million. On the two commits tried before it: 525, 541; 2.8 and 3.1 million |
-| `faults`: `violations` | 0 | 0, 0, 0; **a fourth run, on `4338979`, lost its VM and has no verdict** ([fault-check.md](fault-check.md#after-the-last-fixes)) |
+| `faults`, 30 minutes on 8 cores (`5a56cbf`): `faults`, `operations` | 300, 1,000,000 | 541, 537; 2.7 and 2.9 million. On the two commits tried before it: 525, 541; 2.8 and 3.1 million |
+| `faults`: `violations` | 0 | 0 in all four; a fifth, on `4338979`, lost its VM and has no verdict, so its seed is one of the first two ([fault-check.md](fault-check.md#after-the-last-fixes)) |
 | simulator (`4338979`, the same core as now): seeds with a violation | 0 of 10,000 | 0 of 10,000 |
 | planted bugs missed (before the last fixes) | 0 of 6 | 0 of 7 |
 | on 11 VMs, with power cuts (`5a56cbf`): violations | 0 | 0, in 49 faults and 583,217 operations |

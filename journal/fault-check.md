@@ -151,10 +151,11 @@ Each long run had a VM of 8 cores, and 30 minutes of faults.
 | 4338979 | 3542442585 | | | | | | **no verdict** |
 | 5a56cbf, but for one status code | 195238848 | 541 | 3,091,702 | 188,154 | 64 s | 1.002 | 0 |
 | 5a56cbf | 2076310366 | 541 | 2,679,101 | 141,290 | 53 s | 0.993 | 0 |
+| 5a56cbf | 3542442585 | 537 | 2,948,877 | 153,441 | 55 s | 1.002 | 0 |
 
 The second run's VM was lost before the run ended, with its record. It was either taken back or out of memory, and we
-cannot tell which. Another of these runs was using 3.4 of its VM's 32 GB after 20 minutes. That seed was not run again, so
-its longest run with a verdict is still the 16 minutes above. The bar for peak memory is 1.05.
+cannot tell which. So the last row is that seed again, with the VM's memory watched: it peaked at 3.9 GB of 32.
+The bar for peak memory is 1.05.
 
 **On 11 VMs,** `5a56cbf` had the fault run's own settings, with one and three slots in turn. Seed 51648 gave 49 faults in five
 minutes: 25 power cuts, 14 partitions (7 one-way), 3 spells of packet loss, 2 slow disks and 5 pauses. Every file was then read, and
@@ -168,7 +169,8 @@ read again after a cut of all ten servers. Memory was not measured.
 **The first run passed and showed little.** The script that restarts a node asked `kill -0` whether it was still running, which
 is also true of a killed process that is not yet reaped. So it made only 51 of 83 restarts, and the cluster had no leader
 for over four of the five minutes. Its verdict was clean all the same; it was noticed because nothing answered after the last cut. The
-second run made all 83, and read every file in 31 s and again in 45 s. No node panicked or ended by itself in either.
+second run made all 83, and read every file in 31 s and again in 45 s. No node panicked or ended by itself in either. The script's
+change was checked by someone who had not written it.
 
 **The fuzzers** ran for 5 minutes each on `4338979`, with no panic: 21,052,958 cases of wire frames, 10,486,978 of job files, 5,882 of
 checkpoints, 39,873 of requests and 38,539 of reports. The new `members` fuzzer **panicked** that commit
