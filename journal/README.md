@@ -89,7 +89,7 @@ commit are of `c8f9900`.
 | `faults`, 30 minutes on 8 cores (`5a56cbf`): `faults`, `operations` | 300, 1,000,000 | 541, 537; 2.7 and 2.9 million. On the two commits tried before it: 525, 541; 2.8 and 3.1 million |
 | `faults`: `violations` | 0 | 0 in all four; a fifth, on `4338979`, lost its VM and has no verdict, so its seed is one of the first two ([fault-check.md](fault-check.md#after-the-last-fixes)) |
 | simulator (`4338979`, the same core as now): seeds with a violation | 0 of 10,000 | 0 of 10,000 |
-| planted bugs missed (before the last fixes) | 0 of 6 | 0 of 7 |
+| planted bugs missed (`5a56cbf`) | 0 of 6 | 0 of 7 |
 | on 11 VMs, with power cuts (`5a56cbf`): violations | 0 | 0, in 49 faults and 583,217 operations |
 
 Not built yet: the `python` benchmark.

@@ -176,5 +176,5 @@ change was checked by someone who had not written it.
 checkpoints, 39,873 of requests and 38,539 of reports. The new `members` fuzzer **panicked** that commit
 ([bugs-found.md](bugs-found.md)). On the fix it ran 100 cases, and `strangers` 74,000 calls, with no panic.
 
-**The simulator** had no failure in 10,000 seeds on `4338979`, and the core has not changed since. **The planted bugs** were not
-run again: all seven were caught before the last fixes.
+**The simulator** had no failure in 10,000 seeds on `4338979`, and the core has not changed since. **The planted bugs** were
+run again on `5a56cbf`, and all seven were caught.
