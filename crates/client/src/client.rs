@@ -85,6 +85,16 @@ impl Client {
         Self::from_config(&Config::discover()?)
     }
 
+    /// A client of the same cluster under another token. It has connections of its own, so keep it
+    /// for as long as that token is in use.
+    pub fn with_token(&self, token: Token) -> Self {
+        Self {
+            coordinators: self.coordinators.with_token(token.clone()),
+            connections: self.connections.with_token(token),
+            ..self.clone()
+        }
+    }
+
     /// The same client with other deadlines.
     pub fn with_patience(self, patience: Patience) -> Self {
         Self { patience, ..self }

@@ -68,6 +68,14 @@ impl Coordinators {
         Self(Arc::new(Shared { token, known, survey: tokio::sync::Mutex::default() }))
     }
 
+    /// The same coordinators and presumed leader, under another token.
+    pub(crate) fn with_token(&self, token: Token) -> Self {
+        let presumed = self.0.known.lock().presumed;
+        let other = Self::new(self.addresses(), token);
+        other.0.known.lock().presumed = presumed;
+        other
+    }
+
     /// The addresses given, and any that hints have added.
     pub fn addresses(&self) -> Vec<String> {
         self.0.known.lock().members.iter().map(|(address, _)| address.to_string()).collect()

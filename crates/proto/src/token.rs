@@ -1,22 +1,31 @@
-//! The cluster's token, which every connection presents.
+//! Tokens, one of which every connection presents: the cluster's, or a scoped one derived from it.
+//!
+//! A scoped token is `ID.MAC`. Whoever has the cluster's token can tell that it is genuine, and no
+//! secret is stored for it. What it may do, and whether it is revoked, only the leader knows.
 
 use std::{
     fmt, fs,
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::Path,
+    str::FromStr,
 };
 
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 const LENGTH_MIN: usize = 16;
+/// Changing this voids every scoped token.
+const DERIVATION_CONTEXT: &str = "regrow scoped token 1";
 
 /// A secret. It is never printed, and is compared in constant time.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Token(String);
 
 impl Token {
+    /// The S3 access key of the cluster's own token.
+    pub const CLUSTER_ACCESS_KEY: &str = "regrow";
+
     /// A new random token.
     pub fn generate() -> Self {
         Self(format!("{:032x}{:032x}", rand::random::<u128>(), rand::random::<u128>()))
@@ -28,12 +37,7 @@ impl Token {
             io::Error::new(kind, format!("cannot read the token in {}: {why}", path.display()))
         };
         let text = fs::read_to_string(path).map_err(|error| explain(error.kind(), &error))?;
-        let text = text.trim();
-        if text.len() < LENGTH_MIN || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
-            let why = "it must be at least 16 printable characters, without spaces";
-            return Err(explain(io::ErrorKind::InvalidData, &why));
-        }
-        Ok(Self(text.to_owned()))
+        text.parse().map_err(|why| explain(io::ErrorKind::InvalidData, &why))
     }
 
     /// Writes the token to a new file that only its owner can read.
@@ -44,6 +48,23 @@ impl Token {
         file.sync_all()
     }
 
+    /// The scoped token with this id, if this is the cluster's token.
+    pub fn derive(&self, id: &str) -> Self {
+        let key = blake3::derive_key(DERIVATION_CONTEXT, self.0.as_bytes());
+        Self(format!("{id}.{}", blake3::keyed_hash(&key, id.as_bytes())))
+    }
+
+    /// The public id of a scoped token, by its form alone.
+    pub fn id(&self) -> Option<&str> {
+        let (id, mac) = self.0.split_once('.')?;
+        blake3::Hash::from_hex(mac).is_ok().then_some(id)
+    }
+
+    /// The access key for S3, whose secret key is the whole token.
+    pub fn access_key(&self) -> &str {
+        self.id().unwrap_or(Self::CLUSTER_ACCESS_KEY)
+    }
+
     /// Whether `presented` is this token.
     pub fn admits(&self, presented: &[u8]) -> bool {
         self.0.as_bytes().ct_eq(presented).into()
@@ -52,6 +73,19 @@ impl Token {
     /// The secret itself, to present to a peer.
     pub fn expose(&self) -> &str {
         &self.0
+    }
+}
+
+impl FromStr for Token {
+    type Err = regrow_core::Error;
+
+    fn from_str(text: &str) -> regrow_core::Result<Self> {
+        let text = text.trim();
+        if text.len() < LENGTH_MIN || !text.bytes().all(|byte| byte.is_ascii_graphic()) {
+            let why = "a token must be at least 16 printable characters, without spaces";
+            return Err(regrow_core::ErrorKind::Unauthorized.because(why));
+        }
+        Ok(Self(text.to_owned()))
     }
 }
 

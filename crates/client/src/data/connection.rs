@@ -76,6 +76,11 @@ impl Connections {
         Self(Arc::new(Shared { token, idle: Mutex::default(), buffers: Mutex::default() }))
     }
 
+    /// An empty pool like this one, under another token.
+    pub(crate) fn with_token(&self, token: Token) -> Self {
+        Self::new(token)
+    }
+
     /// Sends `request` and reads its reply. The socket is the caller's until it is given back.
     pub(super) async fn exchange(
         &self,
