@@ -267,19 +267,40 @@ impl Core {
         inputs: ByteCount,
         outputs: ByteCount,
     ) -> Attempt {
-        let (mut new_bytes, mut sources) = (outputs, Vec::new());
+        let mut attempt = self.unsent_attempt(task, session, inputs, outputs);
+        attempt.sent = Some(self.now);
         for input in self.graph[task.stage].plan.inputs_of(task.index) {
             let Some(file) = self.graph.file(input) else { continue };
             // A local copy counts as a source too, in case the worker turns out not to have it.
-            sources.extend(self.offered_holders(input).map(|holder| (input, holder)));
+            attempt.sources.extend(self.offered_holders(input).map(|holder| (input, holder)));
             if self.workers[session].copies.contains(&input) {
-                sources.push((input, session));
+                attempt.sources.push((input, session));
             } else {
-                new_bytes += footprint(file.content.size);
+                attempt.new_bytes += footprint(file.content.size);
             }
         }
-        let (sent, skipped, bytes) = (Some(self.now), self.skipped, inputs + outputs);
-        Attempt { task, session, sent, skipped, bytes, new_bytes, outputs, sources, follower: None }
+        attempt
+    }
+
+    /// An attempt of which this leader does not know when it began, or what it fetches.
+    fn unsent_attempt(
+        &self,
+        task: TaskId,
+        session: SessionId,
+        inputs: ByteCount,
+        outputs: ByteCount,
+    ) -> Attempt {
+        Attempt {
+            task,
+            session,
+            sent: None,
+            skipped: self.skipped,
+            bytes: inputs + outputs,
+            new_bytes: outputs,
+            outputs,
+            sources: Vec::new(),
+            follower: None,
+        }
     }
 
     pub(super) fn task_spec(
@@ -362,11 +383,7 @@ impl Core {
         self.reset_run(task);
         let demand = self.demand(task);
         let outputs = demand.outputs_within(self.workers[session].info.memory);
-        let attempt = self.new_attempt(task, session, demand.inputs, outputs);
-        self.track(
-            key.id,
-            Attempt { sent: None, new_bytes: outputs, sources: Vec::new(), ..attempt },
-        );
+        self.track(key.id, self.unsent_attempt(task, session, demand.inputs, outputs));
         true
     }
 

@@ -166,7 +166,7 @@ impl Core {
     /// Compression trades CPU for the link, and only the leader sees which of them jobs are short of.
     fn compression(&self) -> Compression {
         let is_link_short = !self.checkpointer.jobs_held.is_empty() || self.is_link_overloaded();
-        let is_cpu_short = self.runs.attempts.len() as u64 >= self.workers.slots;
+        let is_cpu_short = self.slots_taken() >= 1.0;
         match (is_link_short, is_cpu_short) {
             (true, false) => Compression::LinkIsShort,
             (false, true) => Compression::Never,

@@ -32,8 +32,7 @@ impl Core {
     /// not, they may be kept from the log for some milliseconds. Only speed depends on this.
     pub fn take_haste(&mut self) -> bool {
         // The CPU that is saved by waiting would run no more tasks while most slots are idle.
-        let is_mostly_idle = (self.runs.attempts.len() as u64) * 2 < self.workers.slots;
-        mem::take(&mut self.outgoing.is_awaited) || is_mostly_idle
+        mem::take(&mut self.outgoing.is_awaited) || self.slots_taken() < 0.5
     }
 
     pub(super) fn note_outgoing(&mut self, batch: &Batch) {

@@ -293,6 +293,11 @@ impl Core {
         may_start
     }
 
+    /// Attempts for each slot. It is over 1 if some wait on their workers.
+    pub(super) fn slots_taken(&self) -> f64 {
+        self.runs.attempts.len() as f64 / self.workers.slots.max(1) as f64
+    }
+
     /// A run that waits for a trial, a rebuild or the gate leaves its slot free, but only for now.
     /// Jobs that were started in such gaps would stay, each on a slot or two: that makes their stages
     /// narrow and their charges high, and then the link cannot keep up with their cuts.
@@ -300,8 +305,8 @@ impl Core {
         let is_claimed =
             self.runs.by_task.len() as f64 >= self.workers.slots as f64 * RUNS_PER_SLOT;
         let pause = (self.settings.budget / 4).min(STALLED_START_INTERVAL_MAX);
-        let is_stalled = (self.runs.attempts.len() as u64) * 2 <= self.workers.slots
-            && self.now - self.placement.last_job_start > pause;
+        let is_stalled =
+            self.slots_taken() <= 0.5 && self.now - self.placement.last_job_start > pause;
         !is_claimed || is_stalled
     }
 
