@@ -1,0 +1,18 @@
+//! `regrow._native`: the Rust client, for the Python package in python/regrow.
+//!
+//! It blocks without the GIL, hears signals, and starts afresh after a `fork`. All that can be
+//! said in Python is said there. python/regrow/_native.pyi has its types.
+
+mod client;
+mod error;
+mod runtime;
+mod views;
+
+use pyo3::prelude::*;
+
+#[pymodule]
+fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("__version__", env!("CARGO_PKG_VERSION"))?;
+    module.add_class::<client::Client>()?;
+    Ok(())
+}

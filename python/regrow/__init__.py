@@ -1,0 +1,43 @@
+"""Pipeline files in cluster memory, one copy each, regrown from their lineage when they are lost."""
+
+from ._native import __version__
+from .client import Client
+from .errors import (
+    Error,
+    Exists,
+    Failed,
+    Invalid,
+    JobCancelled,
+    JobFailed,
+    NotFound,
+    RecipeRefused,
+    TaskFailed,
+    TryAgain,
+    Unauthorized,
+)
+from .local import LocalCluster, default_client, local_cluster
+from .views import Entry, FileInfo, JobInfo, LineageStage, Status
+
+__all__ = [
+    "Client",
+    "Entry",
+    "Error",
+    "Exists",
+    "Failed",
+    "FileInfo",
+    "Invalid",
+    "JobCancelled",
+    "JobFailed",
+    "JobInfo",
+    "LineageStage",
+    "LocalCluster",
+    "NotFound",
+    "RecipeRefused",
+    "Status",
+    "TaskFailed",
+    "TryAgain",
+    "Unauthorized",
+    "__version__",
+    "default_client",
+    "local_cluster",
+]

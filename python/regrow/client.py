@@ -1,0 +1,87 @@
+"""The client of one cluster, and which client is the default."""
+
+import os
+from pathlib import Path
+from typing import Any
+
+from . import _native
+from .views import Entry, FileInfo, LineageStage, Status
+
+LocalPath = str | os.PathLike[str]
+
+
+class Client:
+    """A client of one cluster. It can be shared by threads, pickled, and used after a `fork`.
+
+    Args:
+        config: A client.toml, or its folder. By default it is the one that `REGROW_CONFIG` names,
+            or else that of the cluster which this user last started with `regrow up`.
+        token: A token to present instead of the one in the config's `token_file`.
+        remote: Read over the network even from a worker on this machine.
+        patience_s: How long to wait for a leader or a rebuild before raising `TryAgain`. By default
+            it is a minute for a leader, and an hour for a rebuild.
+    """
+
+    def __init__(
+        self,
+        config: LocalPath | None = None,
+        *,
+        token: str | None = None,
+        remote: bool = False,
+        patience_s: float | None = None,
+    ) -> None:
+        self._native = _native.Client(config, token, remote, patience_s)
+        self._options: dict[str, Any] = {"token": token, "remote": remote, "patience_s": patience_s}
+
+    @property
+    def config(self) -> Path:
+        """Its client.toml."""
+        return self._native.config_file
+
+    def put(self, path: str, data: bytes | bytearray | memoryview | LocalPath) -> FileInfo:
+        """Saves bytes, or the local file that a `str` or `Path` names, as a new file.
+
+        It has no recipe, so it is durable before this returns, at durable storage's speed.
+        """
+        if isinstance(data, str | os.PathLike):
+            return FileInfo(**self._native.put_file(path, data))
+        # A copy, since another thread could change anything but `bytes` during the upload.
+        whole = data if isinstance(data, bytes) else memoryview(data).tobytes()
+        return FileInfo(**self._native.put_bytes(path, whole))
+
+    def get(self, path: str, local: LocalPath) -> int:
+        """Copies a file to `local`, which then holds all of it or what it held before."""
+        return self._native.get(path, local)
+
+    def stat(self, path: str) -> FileInfo:
+        """Describes a file."""
+        return FileInfo(**self._native.stat(path))
+
+    def ls(self, prefix: str = "/") -> list[Entry]:
+        """The files whose paths start with `prefix`, in order."""
+        return [Entry(*entry) for entry in self._native.list(prefix)]
+
+    def rm(self, path: str, *, recursive: bool = False) -> None:
+        """Removes a path, or all in a folder. Files that were made from them can still regrow."""
+        if recursive:
+            self._native.remove_prefix(path.rstrip("/") + "/" if path else path)
+        else:
+            self._native.remove(path)
+
+    def lineage(self, path: str) -> list[LineageStage]:
+        """The stage that made a file, and then its ancestors, up to durable files."""
+        return [LineageStage(**stage) for stage in self._native.lineage(path)]
+
+    def status(self) -> Status:
+        """Describes the cluster."""
+        return Status._of(self._native.status())
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _unpickle, (self.config, self._options)
+
+    def __repr__(self) -> str:
+        return f"<regrow.{type(self).__name__} of {self.config}>"
+
+
+def _unpickle(config: Path, options: dict[str, Any]) -> Client:
+    return Client(config, **options)
