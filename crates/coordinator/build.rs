@@ -5,7 +5,7 @@ use tonic_build::manual::{Builder, Method, MethodBuilder, Service};
 fn method(name: &str, route: &str, input: &str, output: &str) -> MethodBuilder {
     let method = Method::builder().name(name).route_name(route);
     let method = method.input_type(format!("super::{input}"));
-    method.output_type(format!("super::{output}")).codec_path("crate::peer::codec::Checked")
+    method.output_type(format!("super::{output}")).codec_path("regrow_proto::codec::Postcard")
 }
 
 fn main() {

@@ -84,7 +84,7 @@ impl Rig {
         };
         let binary = machine::program_beside_this_one("regrow")?;
         let cluster = Guard::up(&binary, &scratch.path().join("cluster"), &options)?;
-        let client = Client::new(cluster.coordinators(), cluster.token()?);
+        let client = cluster.client()?;
         Ok(Self { client, cluster, _scratch: scratch })
     }
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use regrow_core::{ByteCount, Error, ErrorKind, Request, RequestToken, Response, Result};
 use regrow_proto::{
-    Token,
+    Tls, Token,
     admin::{AdminRequest, CoordinatorStatus},
     control::Answer,
 };
@@ -65,10 +65,10 @@ pub struct Progress {
 
 impl Client {
     /// A client of the coordinators at these addresses. Nothing is connected yet.
-    pub fn new(coordinators: Vec<String>, token: Token) -> Self {
+    pub fn new(coordinators: Vec<String>, token: Token, tls: Option<Tls>) -> Self {
         Self {
-            coordinators: Coordinators::new(coordinators, token.clone()),
-            connections: Connections::new(token),
+            coordinators: Coordinators::new(coordinators, token.clone(), tls.clone()),
+            connections: Connections::new(token, tls),
             patience: Patience::default(),
             on_wait: None,
             host: Some(regrow_proto::host_id()).filter(|host| !host.is_empty()).map(Arc::from),
@@ -77,7 +77,7 @@ impl Client {
 
     /// A client of the cluster that `config` describes.
     pub fn from_config(config: &Config) -> Result<Self> {
-        Ok(Self::new(config.coordinators.clone(), config.token()?))
+        Ok(Self::new(config.coordinators.clone(), config.token()?, config.tls()?))
     }
 
     /// A client of the cluster that [`Config::discover`] finds.

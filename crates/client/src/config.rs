@@ -8,7 +8,7 @@ use std::{
 };
 
 use regrow_core::{ErrorKind, Result};
-use regrow_proto::Token;
+use regrow_proto::{Tls, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::local_failure;
@@ -24,6 +24,9 @@ pub struct Config {
     pub coordinators: Vec<String>,
     /// The file that holds the cluster's token.
     pub token_file: PathBuf,
+    /// The cluster's `ca.pem`, or the folder that holds it. With it, the client speaks only TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<PathBuf>,
     /// The folder of a cluster that `regrow up` started on this machine.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster_dir: Option<PathBuf>,
@@ -70,6 +73,7 @@ impl Config {
         Ok(Self {
             coordinators: config.coordinators,
             token_file: folder.join(config.token_file),
+            tls: config.tls.map(|path| folder.join(path)),
             cluster_dir: config.cluster_dir.map(|dir| folder.join(dir).components().collect()),
         })
     }
@@ -84,6 +88,12 @@ impl Config {
     pub fn token(&self) -> Result<Token> {
         let token = Token::read(&self.token_file);
         token.map_err(|error| ErrorKind::Unauthorized.because(error.to_string()))
+    }
+
+    /// Loads the `tls` setting, if there is one.
+    pub fn tls(&self) -> Result<Option<Tls>> {
+        let tls = Tls::of_client(self.tls.as_deref());
+        tls.map_err(|error| ErrorKind::Failed.because(error.to_string()))
     }
 }
 
@@ -138,10 +148,16 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join(Config::FILE_NAME);
         let coordinators = vec!["a:1".to_owned()];
-        let config = Config { coordinators, token_file: "t".into(), cluster_dir: Some(".".into()) };
+        let config = Config {
+            coordinators,
+            token_file: "t".into(),
+            tls: Some("c".into()),
+            cluster_dir: Some(".".into()),
+        };
         config.write(&path).unwrap();
         let read = Config::read(&path).unwrap();
         assert_eq!(read.token_file, folder.path().join("t"));
+        assert_eq!(read.tls, Some(folder.path().join("c")));
         assert_eq!(read.cluster_dir.as_deref(), Some(folder.path()));
     }
 

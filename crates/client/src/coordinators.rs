@@ -10,9 +10,10 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use regrow_core::{Error, ErrorKind, Result};
 use regrow_proto::{
-    Token,
+    Tls, Token,
     admin::{AdminRequest, CoordinatorStatus},
     control::{self, CoordinatorClient},
+    tls::is_mismatch,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tonic::{Code, Status};
@@ -41,6 +42,7 @@ pub struct Contact {
 
 struct Shared {
     token: Token,
+    tls: Option<Tls>,
     known: Mutex<Known>,
     /// Held while a survey runs, so that any number of waiting calls cost one survey.
     survey: tokio::sync::Mutex<Option<Survey>>,
@@ -52,6 +54,8 @@ struct Known {
     presumed: usize,
     /// Moves on whatever the hints say, so that one stale hint cannot trap a client.
     rotation: usize,
+    /// How many tries in a row have failed because of TLS settings.
+    mismatches: usize,
 }
 
 struct Survey {
@@ -62,16 +66,16 @@ struct Survey {
 
 impl Coordinators {
     /// The coordinators at `addresses` (`host:port`). Nothing is connected yet.
-    pub fn new(addresses: Vec<String>, token: Token) -> Self {
+    pub fn new(addresses: Vec<String>, token: Token, tls: Option<Tls>) -> Self {
         let members = addresses.into_iter().map(|at| (at.into(), OnceLock::new())).collect();
-        let known = Mutex::new(Known { members, presumed: 0, rotation: 0 });
-        Self(Arc::new(Shared { token, known, survey: tokio::sync::Mutex::default() }))
+        let known = Mutex::new(Known { members, presumed: 0, rotation: 0, mismatches: 0 });
+        Self(Arc::new(Shared { token, tls, known, survey: tokio::sync::Mutex::default() }))
     }
 
     /// The same coordinators and presumed leader, under another token.
     pub(crate) fn with_token(&self, token: Token) -> Self {
         let presumed = self.0.known.lock().presumed;
-        let other = Self::new(self.addresses(), token);
+        let other = Self::new(self.addresses(), token, self.0.tls.clone());
         other.0.known.lock().presumed = presumed;
         other
     }
@@ -93,7 +97,10 @@ impl Coordinators {
         tokio::select! {
             biased;
             outcome = call(contact.client.clone()) => match outcome {
-                Ok(value) => Ok((contact, value)),
+                Ok(value) => {
+                    self.0.known.lock().mismatches = 0;
+                    Ok((contact, value))
+                }
                 Err(status) => Err(self.turned_away(&contact, &status)),
             },
             () = self.superseded(&contact) => Err(ErrorKind::TryAgain.because(format!(
@@ -121,8 +128,14 @@ impl Coordinators {
                 Some(index) => known.presumed = index,
                 None => known.rotate(),
             }
+            known.mismatches = if is_mismatch(status) { known.mismatches + 1 } else { 0 };
         }
-        explain(&contact.address, status)
+        let error = explain(&contact.address, status);
+        // One coordinator's bad certificate must not keep a client from the others.
+        if is_mismatch(status) && known.mismatches < known.members.len() {
+            return Error { kind: ErrorKind::TryAgain, ..error };
+        }
+        error
     }
 
     /// Returns once a coordinator other than `contact` says that it leads, and presumes that it does.
@@ -193,9 +206,10 @@ impl Coordinators {
         if let Some((address, client)) = member.and_then(|(at, slot)| Some((at, slot.get()?))) {
             return Ok(Contact { address: address.clone(), client: client.clone() });
         }
-        let client = control::connect(address, &self.0.token).map_err(|_| {
-            ErrorKind::Invalid.because(format!("{address:?} is not an address like host:port"))
-        })?;
+        let client =
+            control::connect(address, &self.0.token, self.0.tls.as_ref()).map_err(|_| {
+                ErrorKind::Invalid.because(format!("{address:?} is not an address like host:port"))
+            })?;
         if let Some((_, slot)) = member {
             slot.get_or_init(|| client.clone());
         }
@@ -231,6 +245,7 @@ fn explain(address: &str, status: &Status) -> Error {
         Code::Unauthenticated => (ErrorKind::Unauthorized, "; check `token_file`"),
         Code::InvalidArgument | Code::OutOfRange => (ErrorKind::Invalid, ""),
         Code::FailedPrecondition => (ErrorKind::Failed, ""),
+        _ if is_mismatch(status) => (ErrorKind::Failed, ""),
         _ => (ErrorKind::TryAgain, ""),
     };
     kind.because(format!("the coordinator at {address}: {why}{advice}"))

@@ -25,6 +25,9 @@ pub struct Config {
     pub dir: PathBuf,
     /// The file that holds the cluster's token.
     pub token_file: PathBuf,
+    /// The folder that holds `ca.pem`, `cert.pem` and `key.pem`. With it, the node speaks only TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<PathBuf>,
     /// Other coordinators to ask if its folder is empty. Without them it waits to be called.
     #[serde(default)]
     pub peers: Vec<String>,

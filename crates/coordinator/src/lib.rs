@@ -18,7 +18,7 @@ mod service;
 mod types;
 
 use anyhow::Context;
-use regrow_proto::Token;
+use regrow_proto::{Tls, Token};
 
 pub use config::{Config, Tuning};
 
@@ -35,14 +35,16 @@ pub async fn run(config: Config) -> anyhow::Result<()> {
 /// As [`run`], with sizes other than the usual ones.
 pub async fn run_tuned(config: Config, tuning: Tuning) -> anyhow::Result<()> {
     let token = Token::read(&config.token_file)?;
+    let tls = Tls::of_node(config.tls.as_deref())?;
     let dir = config.dir.clone();
     let disk = tokio::task::spawn_blocking(move || Disk::open(&dir, &tuning)).await??;
     let listener = tokio::net::TcpListener::bind(&config.listen)
         .await
         .with_context(|| format!("cannot listen on {}", config.listen))?;
     let address = config.advertised(listener.local_addr()?)?;
+    tls.iter().try_for_each(|tls| tls.check_serves(&address))?;
     tracing::info!(name = config.name, address, "the coordinator is listening");
-    let node = Node::new(config, address, token, disk).await?;
+    let node = Node::new(config, address, token, tls, disk).await?;
 
     tokio::select! {
         result = listen::run(&node, listener) => result,

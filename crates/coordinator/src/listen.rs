@@ -7,7 +7,10 @@ use std::{io, net::TcpStream, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use futures::{StreamExt, future::ready};
-use regrow_proto::control::{CoordinatorServer, MESSAGE_BYTES_MAX, Require};
+use regrow_proto::{
+    control::{CoordinatorServer, MESSAGE_BYTES_MAX, Require},
+    tls::Stream,
+};
 use tokio::{net::TcpListener, runtime, sync::mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{service::interceptor::InterceptedService, transport::Server};
@@ -18,6 +21,8 @@ use crate::{node::Node, peer, service};
 const OWN_TASKS_MAX: usize = 384;
 const OVERFLOW_THREADS: usize = 4;
 const WAITING_CONNECTIONS_MAX: usize = 1024;
+/// For each thread.
+const HANDSHAKES_MAX: usize = 4096;
 /// An error in accepting, such as having no descriptor left, would otherwise repeat at once.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -57,11 +62,16 @@ fn start_overflow_thread(node: &Arc<Node>) -> io::Result<mpsc::Sender<TcpStream>
 }
 
 async fn serve(node: Arc<Node>, connections: mpsc::Receiver<TcpStream>) -> anyhow::Result<()> {
-    let adopt = |connection: TcpStream| {
-        connection.set_nodelay(true)?;
-        tokio::net::TcpStream::from_std(connection)
+    let tls = node.tls.clone();
+    // Each handshake is a task, so that it counts toward what this thread has taken on.
+    let adopt = move |socket| {
+        let tls = tls.clone();
+        tokio::spawn(async { Stream::accept(tokio::net::TcpStream::from_std(socket)?, tls).await })
     };
-    let connections = ReceiverStream::new(connections).map(adopt).filter(|it| ready(it.is_ok()));
+    let connections = ReceiverStream::new(connections)
+        .map(adopt)
+        .buffer_unordered(HANDSHAKES_MAX)
+        .filter_map(|adopted| ready(adopted.ok().filter(Result::is_ok)));
     let require = Require(node.token.clone());
     let control = CoordinatorServer::new(service::Control(node.clone()))
         .max_decoding_message_size(MESSAGE_BYTES_MAX);

@@ -204,7 +204,7 @@ async fn check_majority(node: &Node, voters: &BTreeSet<String>) -> Result<()> {
 
 /// Gives the voters, as the coordinator at `address` then knows them.
 async fn pass_on(node: &Node, address: &str, request: &AdminRequest) -> Result<Vec<String>> {
-    let mut client = control::connect(address, &node.token)
+    let mut client = control::connect(address, &node.token, node.tls.as_ref())
         .map_err(|_| ErrorKind::Invalid.because(format!("{address:?} is not a host:port")))?;
     let answer = client.admin(request.clone()).await;
     answer

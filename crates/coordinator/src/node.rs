@@ -6,7 +6,7 @@ use anyhow::Context;
 use openraft::{Instant, SnapshotPolicy, StorageHelper, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use regrow_core::{ClusterId, Epoch};
-use regrow_proto::{Token, admin::CoordinatorStatus, control};
+use regrow_proto::{Tls, Token, admin::CoordinatorStatus, control};
 use tokio::sync::{RwLock, SetOnce};
 
 use crate::{
@@ -27,6 +27,7 @@ pub(crate) struct Node {
     pub(crate) config: Config,
     pub(crate) address: String,
     pub(crate) token: Token,
+    pub(crate) tls: Option<Tls>,
     pub(crate) disk: Disk,
     pub(crate) admission: Admission,
     /// Empty until admission starts it.
@@ -45,6 +46,7 @@ impl Node {
         config: Config,
         address: String,
         token: Token,
+        tls: Option<Tls>,
         disk: Disk,
     ) -> anyhow::Result<Arc<Self>> {
         let (mut log, mut state) = (disk.log.clone(), disk.state.clone());
@@ -53,6 +55,7 @@ impl Node {
             config,
             address,
             token,
+            tls,
             disk,
             admission: Admission::default(),
             raft: SetOnce::new(),

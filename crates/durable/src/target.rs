@@ -2,13 +2,15 @@
 
 use std::path::PathBuf;
 
+use regrow_core::{ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 /// An S3 bucket. Whatever is left out is as the bundled [service](crate::service) has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Target {
-    /// A URL such as `https://s3.eu-west-1.amazonaws.com`. A bare `host:port` means `http`.
+    /// A URL such as `https://s3.eu-west-1.amazonaws.com`. A bare `host:port` means `http`, or
+    /// `https` in a cluster with TLS.
     pub endpoint: String,
     /// The bucket, which must exist.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -29,5 +31,19 @@ impl Target {
     pub fn bundled(endpoint: impl Into<String>) -> Self {
         let endpoint = endpoint.into();
         Self { endpoint, bucket: None, region: None, access_key: None, secret_key_file: None }
+    }
+
+    /// The endpoint with its scheme. A cluster with TLS sends no file without it.
+    pub fn url(&self, has_tls: bool) -> Result<String> {
+        let endpoint = self.endpoint.trim_end_matches('/');
+        match endpoint.split_once("://") {
+            None => Ok(format!("{}://{endpoint}", regrow_proto::http::scheme(has_tls))),
+            Some((scheme, _)) if has_tls && !scheme.eq_ignore_ascii_case("https") => {
+                Err(ErrorKind::Invalid.because(format!(
+                    "`tls` is set, so durable storage at {endpoint} must be reached with https://"
+                )))
+            }
+            Some(_) => Ok(endpoint.to_owned()),
+        }
     }
 }

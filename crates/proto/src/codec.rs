@@ -1,4 +1,4 @@
-//! Carries serde types over gRPC, in postcard's encoding.
+//! Carries serde types over gRPC, in postcard's encoding, each followed by a checksum.
 
 use std::marker::PhantomData;
 
@@ -8,6 +8,8 @@ use tonic::{
     Status,
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
+
+use crate::checksum;
 
 /// A codec that sends `Sent` and receives `Received`.
 #[derive(Debug)]
@@ -46,6 +48,7 @@ impl<Sent: Serialize, Received> Encoder for Postcard<Sent, Received> {
         let bytes = postcard::to_stdvec(&item)
             .map_err(|error| Status::internal(format!("cannot encode a message: {error}")))?;
         buffer.put_slice(&bytes);
+        buffer.put_slice(&checksum::of(&bytes));
         Ok(())
     }
 }
@@ -55,7 +58,13 @@ impl<Sent, Received: DeserializeOwned> Decoder for Postcard<Sent, Received> {
     type Error = Status;
 
     fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<Received>, Status> {
-        postcard::from_bytes(&buffer.copy_to_bytes(buffer.remaining()))
+        let bytes = buffer.copy_to_bytes(buffer.remaining());
+        // Not `invalid_argument`, after which a client would not try again.
+        let message = checksum::verified(&bytes).map_err(|why| {
+            tracing::warn!("{why}");
+            Status::data_loss(why)
+        })?;
+        postcard::from_bytes(message)
             .map(Some)
             .map_err(|error| Status::invalid_argument(format!("malformed message: {error}")))
     }

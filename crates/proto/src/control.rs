@@ -1,16 +1,22 @@
 //! The control service: clients' calls, workers' sessions and operators' commands, over gRPC.
 
-use std::time::Duration;
+use std::{
+    io,
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
 
+use hyper_util::rt::TokioIo;
 use regrow_core::{Command, Report, Response};
 use tonic::{
     Code, Request, Status,
     metadata::{Ascii, MetadataValue},
     service::{Interceptor, interceptor::InterceptedService},
-    transport::{Channel, Endpoint},
+    transport::{Channel, Endpoint, Uri},
 };
 
-use crate::{Token, WIRE_VERSION};
+use crate::{Tls, Token, WIRE_VERSION, tls::Stream};
 
 #[allow(missing_docs, unreachable_pub, clippy::all, clippy::pedantic, clippy::restriction)]
 mod generated {
@@ -39,21 +45,53 @@ const LEADER_HEADER: &str = "regrow-leader";
 
 /// A channel to `address` (`host:port`). It connects when first used, and again after a failure.
 /// Calls on it fail within a few seconds of the peer falling silent.
-pub fn channel(address: &str, token: &Token) -> Result<Authenticated, tonic::transport::Error> {
-    let channel = Endpoint::from_shared(format!("http://{address}"))?
+pub fn channel(
+    address: &str,
+    token: &Token,
+    tls: Option<&Tls>,
+) -> Result<Authenticated, tonic::transport::Error> {
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))?
         .tcp_nodelay(true)
-        .connect_timeout(Duration::from_secs(1))
+        .connect_timeout(Duration::from_secs(if tls.is_some() { 2 } else { 1 }))
         .http2_keep_alive_interval(Duration::from_secs(1))
-        .keep_alive_timeout(Duration::from_secs(3))
-        .connect_lazy();
+        .keep_alive_timeout(Duration::from_secs(3));
+    let channel = match tls.cloned() {
+        None => endpoint.connect_lazy(),
+        Some(tls) => endpoint.connect_with_connector_lazy(Dialer { address: address.into(), tls }),
+    };
     let token = token.expose().parse().expect("a token is printable");
     Ok(InterceptedService::new(channel, Present { token }))
 }
 
 /// A client of the coordinator at `address`, over a [`channel`].
-pub fn connect(address: &str, token: &Token) -> Result<CoordinatorClient, tonic::transport::Error> {
-    let client = CoordinatorClient::new(channel(address, token)?);
+pub fn connect(
+    address: &str,
+    token: &Token,
+    tls: Option<&Tls>,
+) -> Result<CoordinatorClient, tonic::transport::Error> {
+    let client = CoordinatorClient::new(channel(address, token, tls)?);
     Ok(client.max_decoding_message_size(MESSAGE_BYTES_MAX))
+}
+
+#[derive(Clone)]
+struct Dialer {
+    address: String,
+    tls: Tls,
+}
+
+impl tower_service::Service<Uri> for Dialer {
+    type Response = TokioIo<Stream>;
+    type Error = io::Error;
+    type Future = Pin<Box<dyn Future<Output = io::Result<Self::Response>> + Send>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, _: Uri) -> Self::Future {
+        let Self { address, tls } = self.clone();
+        Box::pin(async move { Stream::connect(&address, Some(&tls)).await.map(TokioIo::new) })
+    }
 }
 
 /// Adds the token and the wire version to each call.

@@ -1,8 +1,9 @@
 //! The data protocol: file bytes between a worker and its clients or peers, over TCP or a Unix socket.
 //!
-//! A frame is a big-endian `u32` length and that many bytes of postcard. The caller sends a
-//! [`Greeting`], and then any number of [`DataRequest`]s, one at a time. A wrong greeting is answered
-//! with an error in place of the first reply. Any failure after a reply ends the connection.
+//! A frame is a big-endian `u32` length and that many bytes: postcard, and then its checksum. The
+//! caller sends a [`Greeting`], and then any number of [`DataRequest`]s, one at a time. A wrong
+//! greeting is answered with an error in place of the first reply. Any failure after a reply ends the
+//! connection.
 
 use std::{io, ops::Range, os::fd::AsFd, sync::Arc};
 
@@ -11,7 +12,7 @@ use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::Token;
+use crate::{Token, checksum};
 
 /// The most that a worker reads for a [`Greeting`] or a [`DataRequest`].
 pub const REQUEST_BYTES_MAX: usize = 4 << 10;
@@ -96,9 +97,11 @@ pub async fn write_frame<T: Serialize>(
     message: &T,
 ) -> io::Result<()> {
     let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
+    frame.extend(checksum::of(&frame[4..]));
     let length = u32::try_from(frame.len() - 4).map_err(io::Error::other)?;
     frame[..4].copy_from_slice(&length.to_be_bytes());
-    writer.write_all(&frame).await
+    writer.write_all(&frame).await?;
+    writer.flush().await
 }
 
 /// Receives one frame of at most `bytes_max`.
@@ -113,5 +116,7 @@ pub async fn read_frame<T: DeserializeOwned>(
     }
     let mut frame = vec![0; length];
     reader.read_exact(&mut frame).await?;
-    postcard::from_bytes(&frame).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    let message = checksum::verified(&frame)
+        .map_err(|why| io::Error::new(io::ErrorKind::InvalidData, why))?;
+    postcard::from_bytes(message).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

@@ -36,9 +36,11 @@ impl Client {
 
     fn connect(&self) -> Result<regrow_client::Client> {
         let client = match &self.token {
-            Some(token) => {
-                regrow_client::Client::new(self.config.coordinators.clone(), token.clone())
-            }
+            Some(token) => regrow_client::Client::new(
+                self.config.coordinators.clone(),
+                token.clone(),
+                self.config.tls()?,
+            ),
             None => regrow_client::Client::from_config(&self.config)?,
         };
         let client = client.with_patience(self.patience);

@@ -26,6 +26,9 @@ pub struct Config {
     pub dir: PathBuf,
     /// The file that holds the cluster's token.
     pub token_file: PathBuf,
+    /// The folder that holds `ca.pem`, `cert.pem` and `key.pem`. With it, the node speaks only TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<PathBuf>,
     /// The coordinators' addresses.
     pub coordinators: Vec<String>,
     /// Memory for files. A task's heap has its own limit.

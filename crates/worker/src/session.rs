@@ -64,8 +64,11 @@ struct Session {
 impl Sessions {
     pub(crate) fn new(worker: Arc<Worker>) -> Self {
         // Not the worker's client's, whose connections would be driven by the data threads.
-        let coordinators =
-            Coordinators::new(worker.config.coordinators.clone(), worker.token.clone());
+        let coordinators = Coordinators::new(
+            worker.config.coordinators.clone(),
+            worker.token.clone(),
+            worker.tls.clone(),
+        );
         Self { worker, coordinators, highest_epoch: Epoch::default() }
     }
 

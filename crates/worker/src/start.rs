@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use regrow_core::Peer;
-use regrow_proto::Token;
+use regrow_proto::{Tls, Token};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::{TcpListener, UnixListener},
@@ -21,7 +21,7 @@ use tokio::{
 use crate::{
     Config,
     memory::{Mounts, Tmpfs},
-    serve::Server,
+    serve::{DataPort, Server},
     session::Sessions,
     worker::Worker,
 };
@@ -41,6 +41,8 @@ pub fn run(mut config: Config) -> anyhow::Result<()> {
     ensure!(threads == 1, "a worker must start in a process with one thread, not {threads}");
     crate::memory::limit_heaps(config.slots);
     let token = Token::read(&config.token_file)?;
+    let tls = Tls::of_node(config.tls.as_deref())?;
+    config.durable.url(tls.is_some())?;
     let folder = lock_folder(&mut config.dir)?;
     let tmpfs = Tmpfs::open(Mounts::enter(&config.dir, config.memory)?)?;
     let files = getrlimit(Resource::Nofile);
@@ -50,10 +52,11 @@ pub fn run(mut config: Config) -> anyhow::Result<()> {
 
     let data = data_runtime(config.slots)?;
     let (port, socket, peer) = data.block_on(bind(&config, &folder))?;
+    tls.iter().try_for_each(|tls| tls.check_serves(&peer.address))?;
     tracing::info!(name = peer.name, address = peer.address, "the worker is listening");
-    let worker = Worker::new(config, token, peer, tmpfs, data.handle().clone())?;
+    let worker = Worker::new(config, token, tls.clone(), peer, tmpfs, data.handle().clone())?;
     let server = Server::new(worker.clone());
-    data.spawn(server.clone().listen(port));
+    data.spawn(server.clone().listen(DataPort { listener: port, tls }));
     data.spawn(server.listen(socket));
 
     let control = Builder::new_current_thread().enable_all().build()?;

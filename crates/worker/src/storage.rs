@@ -37,7 +37,12 @@ struct Missing(StorageMark);
 
 impl Storage {
     pub(crate) fn connect(worker: &Worker, cluster: ClusterId) -> Result<Self> {
-        let checkpoints = Checkpoints::connect(&worker.config.durable, &worker.token, cluster)?;
+        let checkpoints = Checkpoints::connect(
+            &worker.config.durable,
+            &worker.token,
+            worker.tls.as_ref(),
+            cluster,
+        )?;
         Ok(Self { cluster, checkpoints, mark: Mutex::default(), was_ever_right: false.into() })
     }
 

@@ -6,7 +6,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use regrow_client::Client;
 use regrow_core::{ClusterId, ErrorKind, Incarnation, Peer, Result, WorkerInfo};
-use regrow_proto::Token;
+use regrow_proto::{Tls, Token};
 use tokio::runtime::Handle;
 
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
 pub(crate) struct Worker {
     pub(crate) config: Config,
     pub(crate) token: Token,
+    pub(crate) tls: Option<Tls>,
     pub(crate) info: WorkerInfo,
     /// The data threads.
     pub(crate) data: Handle,
@@ -41,6 +42,7 @@ impl Worker {
     pub(crate) fn new(
         mut config: Config,
         token: Token,
+        tls: Option<Tls>,
         peer: Peer,
         tmpfs: Arc<Tmpfs>,
         data: Handle,
@@ -73,10 +75,11 @@ impl Worker {
             holdings: Holdings::new(outbox, copy_trace),
             attempts: Attempts::new(&config, host.can_pin())?,
             fetches: Fetches::new(),
-            client: Client::new(config.coordinators.clone(), token.clone()),
+            client: Client::new(config.coordinators.clone(), token.clone(), tls.clone()),
             storage: Mutex::default(),
             config,
             token,
+            tls,
         }))
     }
 

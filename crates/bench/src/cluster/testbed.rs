@@ -55,7 +55,7 @@ impl Testbed {
         let folder = folder_to_keep.unwrap_or_else(|| scratch.path().join("cluster"));
         ensure!(!folder.exists(), "{} exists: remove it, or choose another", folder.display());
         let cluster = Guard::up(&machine::program_beside_this_one("regrow")?, &folder, &options)?;
-        let client = Client::new(cluster.coordinators(), cluster.token()?);
+        let client = cluster.client()?;
         let testbed = Self::load(cluster, client, plan).await?;
         Ok(Self { _scratch: Some(scratch), ..testbed })
     }

@@ -63,7 +63,8 @@ impl Store {
         let binary = machine::program_beside_this_one("regrow")?;
         let cluster = Guard::up(&binary, &scratch.path().join("cluster"), options)?;
         let token = cluster.token()?;
-        let connect = || Client::new(cluster.coordinators(), token.clone());
+        let tls = cluster.tls()?;
+        let connect = || Client::new(cluster.coordinators(), token.clone(), tls.clone());
         let callers = (0..clients).map(|_| Caller::start(connect())).collect::<Result<_>>()?;
         let client = connect();
         let program = machine::program_beside_this_one("regrow-pattern")?;

@@ -103,7 +103,7 @@ impl<'a> Fleet<'a> {
             .await?;
         let complaint = String::from_utf8_lossy(&init.stderr);
         ensure!(init.status.success(), "cannot create the cluster: {complaint}");
-        let client = Client::new(self.layout.leaders(), self.token.clone());
+        let client = Client::new(self.layout.leaders(), self.token.clone(), None);
         let all_are_up = async || {
             Ok(client.status().await?.workers.iter().filter(|it| it.up).count() == plan.slots)
         };

@@ -92,12 +92,12 @@ impl Rig {
         let memory = ByteCount(MEMORY.0 / u64::from(workers));
         let mut stand_ins = JoinSet::new();
         for number in 0..workers {
-            let coordinators = Coordinators::new(addresses.clone(), token.clone());
+            let coordinators = Coordinators::new(addresses.clone(), token.clone(), None);
             let storage = storage.clone();
             stand_ins
                 .spawn(StandIn::new(number, memory, coordinators, storage, observed.clone()).run());
         }
-        let client = Client::new(addresses, token);
+        let client = Client::new(addresses, token, None);
         until("the stand-ins to join", PATIENCE, async || {
             let status = client.status().await?;
             Ok(status.workers.iter().filter(|worker| worker.up).count() == workers as usize)
@@ -224,7 +224,7 @@ impl Rig {
 
     async fn beside_another_client(&self, work: impl Future<Output = Result<()>>) -> Result<Bulk> {
         let (start, mut stall) = (Instant::now(), Duration::ZERO);
-        let client = Client::new(self.cluster.coordinators(), self.cluster.token()?);
+        let client = self.cluster.client()?;
         let other = async {
             loop {
                 let (path, asked) = (self.load.any_live_path().parse()?, Instant::now());

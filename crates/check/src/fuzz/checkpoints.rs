@@ -41,12 +41,14 @@ impl Storage {
             dir: dir.path().join("durable"),
             rate: ByteRate(10_000_000_000),
             token_file: dir.path().join("token"),
+            tls: None,
         };
         token.write(&config.token_file)?;
         let service = Service::bind(&config).await?;
         let endpoint = format!("http://{}", service.address());
         tokio::spawn(service.serve());
-        let checkpoints = Checkpoints::connect(&Target::bundled(&endpoint), &token, ClusterId(1))?;
+        let checkpoints =
+            Checkpoints::connect(&Target::bundled(&endpoint), &token, None, ClusterId(1))?;
         let s3 = AmazonS3Builder::new()
             .with_endpoint(endpoint)
             .with_allow_http(true)

@@ -58,7 +58,7 @@ const HTTP2_HEADER_BYTES: usize = 9;
 const HTTP2_DATA_KIND: u8 = 0;
 const HTTP2_PAYLOAD_BYTES_MAX: usize = 16 << 10;
 const GRPC_HEADER_BYTES: usize = 5;
-const CHECKSUM_BYTES: usize = 16;
+pub(super) const CHECKSUM_BYTES: usize = 16;
 
 /// Where a coordinator crashed, and what it said.
 pub(super) type Crash = (String, String);
@@ -76,7 +76,7 @@ pub(super) async fn strangers(random: &mut SmallRng) -> Result<Option<Crash>> {
     }
 
     let mut stranger = Cluster::start(1, random).await?;
-    let channel = control::channel(&stranger.nodes[0].listen, &stranger.token)?;
+    let channel = control::channel(&stranger.nodes[0].listen, &stranger.token, None)?;
     let mut caller = tonic::client::Grpc::new(channel);
     let mut refused = 0;
     for (_, method) in (0..CALLS_TO_STRANGER).zip(METHODS.iter().cycle()) {
@@ -84,7 +84,6 @@ pub(super) async fn strangers(random: &mut SmallRng) -> Result<Option<Crash>> {
         let mut body = alike.choose(random).cloned().unwrap_or_default();
         body.truncate(body.len().saturating_sub(CHECKSUM_BYTES));
         mutate(random, &mut body);
-        body.extend(twox_hash::XxHash3_128::oneshot(&body).to_le_bytes());
         let (route, codec) = (format!("/regrow.Peer/{method}").parse()?, Postcard::default());
         caller.ready().await?;
         let call = caller.unary::<_, (), _>(tonic::Request::new(Raw(body)), route, codec);
@@ -112,7 +111,7 @@ pub(super) async fn members(random: &mut SmallRng) -> Result<Option<Crash>> {
 }
 
 /// Bytes that are sent as they are.
-struct Raw(Vec<u8>);
+pub(super) struct Raw(pub(super) Vec<u8>);
 
 impl Serialize for Raw {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -157,7 +156,7 @@ impl Cluster {
             let [listen, advertise] =
                 [7471, 7472].map(|it| format!("127.{high}.{low}.{number}:{it}"));
             relays.spawn(serve(TcpListener::bind(&advertise).await?, listen.clone(), tap.clone()));
-            let client = control::connect(&listen, &token)?;
+            let client = control::connect(&listen, &token, None)?;
             nodes.push(Node { listen, advertise, client, process: None });
         }
         let mut cluster = Self { nodes, token, tap, _relays: relays, dir };

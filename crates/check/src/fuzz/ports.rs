@@ -9,9 +9,13 @@ use regrow_proto::{
     Token, WIRE_VERSION,
     data::{DataRequest, Greeting, write_frame},
 };
+use serde::Serialize;
 use tokio::{io::AsyncWriteExt, net::TcpStream, time::timeout};
 
-use super::arbitrary::{arbitrary, mutate};
+use super::{
+    arbitrary::{arbitrary, mutate},
+    peers::{CHECKSUM_BYTES, Raw},
+};
 
 const CONNECTIONS: usize = 300;
 const PATIENCE: Duration = Duration::from_millis(20);
@@ -46,6 +50,19 @@ pub(crate) async fn attack_port(
     }
 }
 
+/// Some messages are damaged before they get their checksum, so that the damage reaches the parser.
+async fn frame(random: &mut SmallRng, message: &impl Serialize) -> Vec<u8> {
+    let mut frame = Vec::new();
+    let _ = write_frame(&mut frame, message).await;
+    if random.random_ratio(1, 4) {
+        let mut damaged = frame[size_of::<u32>()..frame.len() - CHECKSUM_BYTES].to_vec();
+        mutate(random, &mut damaged);
+        frame.clear();
+        let _ = write_frame(&mut frame, &Raw(damaged)).await;
+    }
+    frame
+}
+
 async fn data_request(random: &mut SmallRng, token: &Token, known: &Source) -> Vec<u8> {
     let mut request = arbitrary(random, 3);
     match &mut request {
@@ -59,9 +76,8 @@ async fn data_request(random: &mut SmallRng, token: &Token, known: &Source) -> V
         DataRequest::ReadToForward { .. } | DataRequest::Map(_) => {}
     }
     let mut bytes = Vec::new();
-    let _ =
-        write_frame(&mut bytes, &Greeting { version: WIRE_VERSION, token: token.clone() }).await;
-    let _ = write_frame(&mut bytes, &request).await;
+    bytes.extend(frame(random, &Greeting { version: WIRE_VERSION, token: token.clone() }).await);
+    bytes.extend(frame(random, &request).await);
     bytes.extend(arbitrary::<u32>(random, 2).to_be_bytes());
     bytes.extend(arbitrary::<[u8; 12]>(random, 8));
     bytes

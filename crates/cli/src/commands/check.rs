@@ -49,7 +49,8 @@ type Counts = BTreeMap<ObjectId, u32>;
 impl Check {
     pub(crate) async fn run(self, client: &Client, format: Format) -> Result<()> {
         let (config, cluster) = (Config::discover()?, client.status().await?.cluster);
-        let storage = Checkpoints::connect(&self.target(&config)?, &config.token()?, cluster)?;
+        let (target, tls) = (self.target(&config)?, config.tls()?);
+        let storage = Checkpoints::connect(&target, &config.token()?, tls.as_ref(), cluster)?;
         let before: Counts = client.list_objects().try_collect().await?;
         let tally = tally(client, self.verify.then_some(&storage)).await?;
         let stored = storage.list().try_concat().await?.into_iter().collect();

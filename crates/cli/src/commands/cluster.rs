@@ -61,6 +61,9 @@ pub(crate) struct Up {
     /// Have coordinators and workers record what they do, in D/nodes/NAME/trace
     #[arg(long)]
     trace: bool,
+    /// Speak only TLS on every port, under a private authority whose certificate is D/tls/ca.pem
+    #[arg(long)]
+    tls: bool,
     #[command(flatten, next_help_heading = "An outside S3 endpoint instead of the bundled one")]
     storage: StorageFlags,
 }
@@ -129,6 +132,10 @@ impl Up {
             return Ok(options);
         }
         let options = open_local(dir)?.options().clone();
+        if self.tls && !options.tls {
+            let why = format!("the cluster in {} was created without --tls", dir.display());
+            return Err(BadUsage(format!("{why}. Give another --dir for a new cluster")).into());
+        }
         if self.laid_over(&options)? != options {
             note(format_args!(
                 "warning: the cluster in {} keeps the settings that it was created with, and these \
@@ -153,6 +160,7 @@ impl Up {
             worker_timeout: self.worker_timeout.unwrap_or(base.worker_timeout),
             runtime: runtime.iter().map(std::path::absolute).collect::<io::Result<_>>()?,
             trace: self.trace || base.trace,
+            tls: self.tls || base.tls,
             storage: self.outside_storage()?.or_else(|| base.storage.clone()),
         })
     }

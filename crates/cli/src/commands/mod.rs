@@ -1,5 +1,6 @@
 //! The command line: its grammar and help, and which module carries out each command.
 
+mod certificates;
 mod check;
 mod cluster;
 mod exit;
@@ -50,6 +51,7 @@ its inputs, its outputs, its program and the runtime. Its stdout is discarded; t
 const BY_HAND: &str = "\
 A cluster on real machines:
   regrow token token                       once; copy the file to every machine
+  regrow certificates pki HOST...          for TLS; give each machine its folder, as --tls
   regrow coordinator --config c.toml       on 3 or 5 machines, in different racks
   regrow init --coordinators A,B,C ...     once
   regrow durable --config d.toml           unless you have an S3 endpoint
@@ -101,6 +103,8 @@ enum Command {
     /// Make the token of a cluster that is started by hand
     #[command(after_help = BY_HAND)]
     Token(operate::MakeToken),
+    /// Make a private certificate authority, and a `tls` folder for each host
+    Certificates(certificates::Certificates),
 }
 
 /// The commands that need a cluster which serves.
@@ -155,6 +159,7 @@ impl Line {
             Command::Worker(worker) => worker.run(),
             Command::Durable(durable) => durable.run(),
             Command::Init(init) => block_on(init.run()),
+            Command::Certificates(certificates) => certificates.run(),
             Command::Token(token) => token.run(),
         })
     }

@@ -34,6 +34,9 @@ pub(crate) struct Init {
     /// The file that holds the cluster's token
     #[arg(long, value_name = "FILE")]
     token_file: PathBuf,
+    /// Speak only TLS, and trust the ca.pem in this folder
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
     /// The most original job time that regrowing any file may take
     #[arg(long, value_name = "TIME", default_value = "10m", value_parser = regrow_core::duration::parse)]
     budget: Duration,
@@ -56,6 +59,7 @@ impl Init {
         let config = Config {
             coordinators: self.coordinators.clone(),
             token_file: std::path::absolute(&self.token_file)?,
+            tls: self.tls.map(std::path::absolute).transpose()?,
             cluster_dir: None,
         };
         let settings = Settings {

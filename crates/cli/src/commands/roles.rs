@@ -20,7 +20,7 @@ use super::exit::BadUsage;
 use crate::slice::{self, Scope};
 
 /// The keys whose relative paths start at the folder of the file that holds them.
-const PATH_KEYS: [&str; 4] = ["dir", "token_file", "trace_file", "secret_key_file"];
+const PATH_KEYS: [&str; 5] = ["dir", "token_file", "tls", "trace_file", "secret_key_file"];
 
 #[derive(clap::Args, Debug, Serialize)]
 struct NodeFlags {
@@ -40,6 +40,10 @@ struct NodeFlags {
     /// The file that holds the cluster's token; `regrow token` makes one
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Speak only TLS, with the ca.pem, cert.pem and key.pem in this folder; `regrow certificates`
+    /// makes them
+    #[arg(long, value_name = "DIR")]
+    tls: Option<PathBuf>,
 }
 
 #[derive(clap::Args, Debug, Serialize)]

@@ -9,7 +9,7 @@ use anyhow::Result;
 use regrow::local::{Cluster, Role};
 use regrow_client::{Config, Coordinators};
 use regrow_core::{ClusterStatus, ErrorKind, Request, Response, WorkerStatus};
-use regrow_proto::{Token, admin::CoordinatorStatus, control};
+use regrow_proto::{Tls, Token, admin::CoordinatorStatus, control};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -52,11 +52,11 @@ struct WorkerLoad {
 
 pub(crate) async fn run(format: Format) -> Result<()> {
     let config = Config::discover()?;
-    let token = config.token()?;
+    let (token, tls) = (config.token()?, config.tls()?);
     let local = config.cluster_dir.as_deref().and_then(|dir| open_local(dir).ok());
 
-    let coordinators = describe_all(&config.coordinators, &token).await?;
-    let leader = ask_leader(&coordinators, &token).await;
+    let coordinators = describe_all(&config.coordinators, &token, tls.as_ref()).await?;
+    let leader = ask_leader(&coordinators, &token, tls.as_ref()).await;
     let status = leader.as_ref().map(|(_, status)| status);
     let mut nodes = coordinators;
     for node in &mut nodes {
@@ -78,9 +78,15 @@ pub(crate) async fn run(format: Format) -> Result<()> {
 }
 
 /// The coordinators at `addresses`, and any others that those know of.
-async fn describe_all(addresses: &[String], token: &Token) -> Result<Vec<NodeLine>> {
+async fn describe_all(
+    addresses: &[String],
+    token: &Token,
+    tls: Option<&Tls>,
+) -> Result<Vec<NodeLine>> {
     let describe = async |addresses: &[String]| {
-        Coordinators::new(addresses.to_vec(), token.clone()).describe_all(DESCRIBE_PATIENCE).await
+        Coordinators::new(addresses.to_vec(), token.clone(), tls.cloned())
+            .describe_all(DESCRIBE_PATIENCE)
+            .await
     };
     let mut answers = describe(addresses).await;
     let described = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
@@ -98,9 +104,13 @@ async fn describe_all(addresses: &[String], token: &Token) -> Result<Vec<NodeLin
     answers.into_iter().map(line).collect()
 }
 
-async fn ask_leader(coordinators: &[NodeLine], token: &Token) -> Option<(String, ClusterStatus)> {
+async fn ask_leader(
+    coordinators: &[NodeLine],
+    token: &Token,
+    tls: Option<&Tls>,
+) -> Option<(String, ClusterStatus)> {
     for node in coordinators.iter().filter(|node| node.leader) {
-        let mut client = control::connect(&node.address, token).ok()?;
+        let mut client = control::connect(&node.address, token, tls).ok()?;
         if let Ok(Ok(answer)) = timeout(LEADER_PATIENCE, client.call(Request::Status)).await
             && let Ok(Response::Status(status)) = answer.into_inner()
         {

@@ -9,8 +9,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use regrow_client::Client;
 use regrow_core::Error;
-use regrow_proto::Token;
+use regrow_proto::{
+    Tls, Token,
+    tls::{Authority, CERTIFICATE_FILE},
+};
 use rustix::process::Signal;
 
 use super::{
@@ -231,7 +235,27 @@ impl Cluster {
         Ok(Token::read(&self.folder.token())?)
     }
 
+    /// What its clients trust, if it speaks TLS.
+    pub fn tls(&self) -> Result<Option<Tls>> {
+        Ok(node_config::of_clients(&self.folder, &self.plan).tls()?)
+    }
+
+    /// A new client of it.
+    pub fn client(&self) -> Result<Client> {
+        Ok(Client::from_config(&node_config::of_clients(&self.folder, &self.plan))?)
+    }
+
+    /// Removing the certificate therefore renews it.
+    fn issue_certificate_if_missing(&self) -> Result<()> {
+        let dir = self.folder.tls();
+        if self.options().tls && !dir.join(CERTIFICATE_FILE).exists() {
+            Authority::open_or_create(&dir)?.issue(&["localhost", "127.0.0.1", "::1"], &dir)?;
+        }
+        Ok(())
+    }
+
     fn bring_up(&self) -> Result<()> {
+        self.issue_certificate_if_missing()?;
         let was_down = self.running(self.nodes()).is_empty();
         let has_served = !self.folder.creating().exists();
         let Err(error) = self.start_and_wait() else { return Ok(()) };

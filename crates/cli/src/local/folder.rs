@@ -54,6 +54,10 @@ impl Folder {
         self.0.join("token")
     }
 
+    pub(super) fn tls(&self) -> PathBuf {
+        self.0.join("tls")
+    }
+
     pub(super) fn of_node(&self, node: &Node) -> PathBuf {
         self.0.join("nodes").join(&node.name)
     }

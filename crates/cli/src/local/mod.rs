@@ -8,6 +8,7 @@
 //! cluster.toml            the plan: nodes, ports and settings
 //! client.toml             what clients need
 //! token
+//! tls/                    with TLS: the authority, and the certificate that all nodes share
 //! processes/NAME          which process the node last was
 //! nodes/NAME/config.toml  written from the plan at each start
 //! nodes/NAME/log

@@ -11,6 +11,7 @@ pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<Strin
     let (name, rack, options) = (node.name.clone(), node.rack.clone(), &plan.options);
     let (dir, token_file) = (folder.data(node), folder.token());
     let trace_file = options.trace.then(|| folder.trace(node));
+    let tls = options.tls.then(|| folder.tls());
     let coordinators = plan.coordinators();
     let config = match node.role {
         Role::Coordinator => toml::to_string(&regrow_coordinator::Config {
@@ -20,6 +21,7 @@ pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<Strin
             advertise: None,
             dir,
             token_file,
+            tls,
             peers: coordinators,
             trace_file,
         }),
@@ -30,6 +32,7 @@ pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<Strin
             advertise: None,
             dir,
             token_file,
+            tls,
             coordinators,
             memory: options.memory,
             slots: options.slots,
@@ -43,6 +46,7 @@ pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<Strin
             dir,
             rate: options.durable_rate,
             token_file,
+            tls,
         }),
     };
     Ok(format!("{HEADER}{}", config?))
@@ -52,11 +56,14 @@ pub(super) fn of_clients(folder: &Folder, plan: &Plan) -> regrow_client::Config 
     regrow_client::Config {
         coordinators: plan.coordinators(),
         token_file: folder.token(),
+        tls: plan.options.tls.then(|| folder.tls()),
         cluster_dir: Some(folder.0.clone()),
     }
 }
 
 pub(super) fn storage(plan: &Plan) -> Target {
-    let bundled = || Target::bundled(format!("http://{}", plan.addresses(Role::Durable).concat()));
+    let scheme = regrow_proto::http::scheme(plan.options.tls);
+    let bundled =
+        || Target::bundled(format!("{scheme}://{}", plan.addresses(Role::Durable).concat()));
     plan.options.storage.clone().unwrap_or_else(bundled)
 }

@@ -42,6 +42,9 @@ pub struct Options {
     pub runtime: Vec<PathBuf>,
     /// Whether coordinators and workers write a [`super::Cluster::trace_file`].
     pub trace: bool,
+    /// Whether every port speaks only TLS, under an authority that is made for the cluster.
+    #[serde(default)]
+    pub tls: bool,
     /// An S3 endpoint to use instead of the bundled durable service.
     pub storage: Option<Target>,
 }
@@ -71,6 +74,7 @@ impl Options {
             worker_timeout: Settings::default_worker_timeout(),
             runtime: Vec::new(),
             trace: false,
+            tls: false,
             storage: None,
         }
     }
@@ -96,6 +100,7 @@ impl Options {
         ensure!(self.slots > 0, "a worker needs at least one slot");
         ensure!(self.budget_slots != Some(0), "the budget needs at least one slot");
         ensure!(self.memory >= WORKER_MEMORY_MIN, "a worker needs at least {WORKER_MEMORY_MIN}");
+        self.storage.iter().try_for_each(|storage| storage.url(self.tls).map(drop))?;
         for folder in &self.runtime {
             ensure!(folder.is_dir(), "the runtime folder {} does not exist", folder.display());
         }

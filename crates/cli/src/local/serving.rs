@@ -9,9 +9,9 @@ use std::{
 use anyhow::{Result, anyhow, bail};
 use regrow_core::{ErrorKind, Request, Response};
 use regrow_proto::{
-    Token,
+    Tls, Token,
     admin::{AdminRequest, CoordinatorStatus},
-    control,
+    control::{self, CoordinatorClient},
 };
 use tokio::{net::TcpStream, time::timeout};
 
@@ -26,12 +26,28 @@ struct Obstacle(Node, String);
 
 type Check<T = ()> = Result<T, Obstacle>;
 
+/// What the launcher needs to call a coordinator.
+struct Caller {
+    token: Token,
+    tls: Option<Tls>,
+}
+
+impl Caller {
+    fn of(cluster: &Cluster) -> Result<Self> {
+        Ok(Self { token: cluster.token()?, tls: cluster.tls()? })
+    }
+
+    fn connect(&self, node: &Node) -> Result<CoordinatorClient> {
+        Ok(control::connect(&node.address, &self.token, self.tls.as_ref())?)
+    }
+}
+
 /// Creates the cluster, unless that has ever been done.
 pub(super) fn create_if_new(cluster: &Cluster) -> Result<()> {
     if !cluster.folder.creating().exists() {
         return Ok(());
     }
-    let token = cluster.token()?;
+    let caller = Caller::of(cluster)?;
     let coordinators = cluster.role(Role::Coordinator);
     let create = AdminRequest::Create {
         coordinators: cluster.coordinators(),
@@ -39,9 +55,9 @@ pub(super) fn create_if_new(cluster: &Cluster) -> Result<()> {
     };
     wait(cluster, &coordinators, || async {
         for node in &coordinators {
-            admin(node, &token, AdminRequest::Describe).await?;
+            admin(node, &caller, AdminRequest::Describe).await?;
         }
-        admin(&coordinators[0], &token, create.clone()).await.map(drop)
+        admin(&coordinators[0], &caller, create.clone()).await.map(drop)
     })?;
     fs::remove_file(cluster.folder.creating())?;
     Ok(fs::File::open(cluster.dir())?.sync_all()?)
@@ -50,13 +66,13 @@ pub(super) fn create_if_new(cluster: &Cluster) -> Result<()> {
 /// Waits until the durable service listens, the coordinators have caught up, and their leader has
 /// heard from every worker.
 pub(super) fn await_all(cluster: &Cluster) -> Result<()> {
-    let token = cluster.token()?;
+    let caller = Caller::of(cluster)?;
     wait(cluster, cluster.nodes(), || async {
         for node in awake(cluster, Role::Durable) {
             let connected = TcpStream::connect(&node.address).await;
             connected.map_err(|error| Obstacle(node, format!("does not listen: {error}")))?;
         }
-        let joined = joined_workers(caught_up_leader(cluster, &token).await?, &token).await?;
+        let joined = joined_workers(caught_up_leader(cluster, &caller).await?, &caller).await?;
         // The pid tells this life of a worker from one whose end the leader has yet to notice.
         let has_joined =
             |node: &Node| joined.contains(&(node.name.clone(), cluster.last_pid(node)));
@@ -68,10 +84,10 @@ pub(super) fn await_all(cluster: &Cluster) -> Result<()> {
 }
 
 pub(super) fn leader(cluster: &Cluster) -> Result<Option<Node>> {
-    let token = cluster.token()?;
+    let caller = Caller::of(cluster)?;
     block_on(|| async {
         for node in awake(cluster, Role::Coordinator) {
-            if admin(&node, &token, AdminRequest::Describe).await.is_ok_and(|it| it.is_leader) {
+            if admin(&node, &caller, AdminRequest::Describe).await.is_ok_and(|it| it.is_leader) {
                 return Ok(Some(node));
             }
         }
@@ -84,11 +100,11 @@ fn awake(cluster: &Cluster, role: Role) -> Vec<Node> {
 }
 
 /// The leader, once every coordinator has caught up, so that the next one may be lost safely.
-async fn caught_up_leader(cluster: &Cluster, token: &Token) -> Check<Node> {
+async fn caught_up_leader(cluster: &Cluster, caller: &Caller) -> Check<Node> {
     let mut leader = Err(Obstacle(cluster.voters().remove(0), "knows of no leader".to_owned()));
     let own = cluster.role(Role::Coordinator);
     for node in cluster.voters().into_iter().filter(|node| !cluster.is_paused(node)) {
-        let status = match admin(&node, token, AdminRequest::Describe).await {
+        let status = match admin(&node, caller, AdminRequest::Describe).await {
             Err(_) if !own.contains(&node) => continue,
             answer => answer?,
         };
@@ -101,9 +117,9 @@ async fn caught_up_leader(cluster: &Cluster, token: &Token) -> Check<Node> {
     leader
 }
 
-async fn joined_workers(leader: Node, token: &Token) -> Check<HashSet<(String, Option<u32>)>> {
+async fn joined_workers(leader: Node, caller: &Caller) -> Check<HashSet<(String, Option<u32>)>> {
     let answer = ask(&leader, async {
-        let mut client = control::connect(&leader.address, token)?;
+        let mut client = caller.connect(&leader)?;
         client.call(Request::Status).await.map_err(|it| anyhow!("{}", it.message()))
     });
     match answer.await?.into_inner() {
@@ -115,9 +131,9 @@ async fn joined_workers(leader: Node, token: &Token) -> Check<HashSet<(String, O
     }
 }
 
-async fn admin(node: &Node, token: &Token, request: AdminRequest) -> Check<CoordinatorStatus> {
+async fn admin(node: &Node, caller: &Caller, request: AdminRequest) -> Check<CoordinatorStatus> {
     ask(node, async {
-        let answer = control::connect(&node.address, token)?.admin(request).await;
+        let answer = caller.connect(node)?.admin(request).await;
         Ok(answer.map_err(|status| anyhow!("{}", status.message()))?.into_inner()?)
     })
     .await

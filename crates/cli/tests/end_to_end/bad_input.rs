@@ -137,7 +137,7 @@ fn block_on<T>(work: impl Future<Output = T>) -> T {
 }
 
 fn client(site: &Site) -> Client {
-    Client::new(site.cluster.coordinators(), site.cluster.token().unwrap())
+    site.cluster.client().unwrap()
 }
 
 fn workers(site: &Site) -> Vec<Peer> {

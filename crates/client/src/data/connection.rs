@@ -7,12 +7,12 @@ use regrow_core::{
     CHUNK_SIZE, ChunkDigests, Error, ErrorKind, FileId, FileRef, Peer, Result, StageId,
 };
 use regrow_proto::{
-    Token, WIRE_VERSION,
+    Tls, Token, WIRE_VERSION,
     data::{DataReply, DataRequest, Greeting, REPLY_BYTES_MAX, read_frame, write_frame},
+    tls::Stream,
 };
 use tokio::{
-    io::AsyncWriteExt,
-    net::{TcpStream, UnixStream},
+    net::UnixStream,
     time::{Instant, sleep, timeout},
 };
 use tokio_util::either::Either;
@@ -27,7 +27,7 @@ const IDLE_CONNECTIONS_PER_PEER_MAX: usize = 8;
 const IDLE_TIME_MAX: Duration = Duration::from_secs(30);
 const IDLE_BUFFERS_MAX: usize = 16;
 
-pub(super) type Socket = Either<TcpStream, UnixStream>;
+pub(super) type Socket = Either<Stream, UnixStream>;
 
 /// Connections to workers. Clones share one bounded pool of idle ones.
 #[derive(Clone)]
@@ -35,6 +35,7 @@ pub struct Connections(Arc<Shared>);
 
 struct Shared {
     token: Token,
+    tls: Option<Tls>,
     /// Oldest first.
     idle: Mutex<VecDeque<Idle>>,
     /// Apart from the connections, so that the next read gets the one most likely to be in cache.
@@ -72,13 +73,13 @@ impl Port {
 
 impl Connections {
     /// An empty pool, whose connections will present `token`.
-    pub fn new(token: Token) -> Self {
-        Self(Arc::new(Shared { token, idle: Mutex::default(), buffers: Mutex::default() }))
+    pub fn new(token: Token, tls: Option<Tls>) -> Self {
+        Self(Arc::new(Shared { token, tls, idle: Mutex::default(), buffers: Mutex::default() }))
     }
 
     /// An empty pool like this one, under another token.
     pub(crate) fn with_token(&self, token: Token) -> Self {
-        Self::new(token)
+        Self::new(token, self.0.tls.clone())
     }
 
     /// Sends `request` and reads its reply. The socket is the caller's until it is given back.
@@ -115,15 +116,12 @@ impl Connections {
         let greet = async {
             let mut socket = match port {
                 Port::Tcp => {
-                    let stream = TcpStream::connect(&peer.address).await?;
-                    stream.set_nodelay(true)?;
-                    Either::Left(stream)
+                    Either::Left(Stream::connect(&peer.address, self.0.tls.as_ref()).await?)
                 }
                 Port::Unix => Either::Right(UnixStream::connect(&peer.socket).await?),
             };
             let greeting = Greeting { version: WIRE_VERSION, token: self.0.token.clone() };
             write_frame(&mut socket, &greeting).await?;
-            socket.flush().await?;
             Ok(socket)
         };
         timeout(SILENCE_MAX, greet).await.unwrap_or_else(|_| Err(silent(SILENCE_MAX)))

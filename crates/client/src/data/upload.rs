@@ -72,7 +72,10 @@ impl Upload {
     async fn send_piece(&mut self, piece: &[u8]) -> Result<()> {
         let length = (piece.len() as u32).to_be_bytes();
         let mut framed = Buf::chain(&length[..], piece);
-        let step = self.socket.write_all_buf(&mut framed);
+        let step = async {
+            self.socket.write_all_buf(&mut framed).await?;
+            self.socket.flush().await
+        };
         match self.connections.watch(&self.peer, Pace::DurableStorage, step).await {
             Ok(()) => Ok(()),
             Err(error) => Err(self.explain(error).await),

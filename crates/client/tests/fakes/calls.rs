@@ -42,7 +42,7 @@ async fn a_stale_hint_at_a_dead_coordinator_does_not_trap_the_client() {
     const DEAD: &str = "127.0.0.1:1";
     let stale = FakeCoordinator::scripted(|_| Some(Err(not_leader("no", Some(DEAD))))).await;
     let leader = FakeCoordinator::scripted(|_| Some(Ok(Ok(Response::Done)))).await;
-    let client = Client::new(vec![DEAD.into(), stale.address, leader.address], TOKEN.clone());
+    let client = Client::new(vec![DEAD.into(), stale.address, leader.address], TOKEN.clone(), None);
     client.remove(&path()).await.unwrap();
 }
 
@@ -77,7 +77,7 @@ async fn a_paused_coordinator_is_passed_over() {
     let paused = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let leader = FakeCoordinator::leader(|_| Ok(Response::Done)).await;
     let addresses = vec![paused.local_addr().unwrap().to_string(), leader.address];
-    Client::new(addresses, TOKEN.clone()).remove(&path()).await.unwrap();
+    Client::new(addresses, TOKEN.clone(), None).remove(&path()).await.unwrap();
 }
 
 #[tokio::test]
@@ -103,7 +103,7 @@ async fn a_long_wait_shows_its_reason() {
 #[tokio::test]
 async fn a_wrong_token_is_not_retried() {
     let leader = FakeCoordinator::leader(|_| Ok(Response::Done)).await;
-    let client = Client::new(vec![leader.address], Token::generate());
+    let client = Client::new(vec![leader.address], Token::generate(), None);
     assert_eq!(client.status().await.unwrap_err().kind, ErrorKind::Unauthorized);
 }
 

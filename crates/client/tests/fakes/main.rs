@@ -29,7 +29,7 @@ fn path() -> FilePath {
 }
 
 fn client_of(coordinators: &[&coordinator::FakeCoordinator]) -> Client {
-    Client::new(coordinators.iter().map(|fake| fake.address.clone()).collect(), TOKEN.clone())
+    Client::new(coordinators.iter().map(|fake| fake.address.clone()).collect(), TOKEN.clone(), None)
 }
 
 fn impatient(client: Client) -> Client {

@@ -173,7 +173,7 @@ async fn fetches_share_a_connection_and_replace_a_stale_one() {
     let bytes = sample(SIZE);
     for (flaw, connections_made) in [(Flaw::None, 1), (Flaw::ClosesAfterEachRequest, 3)] {
         let holder = FakeWorker::start("holder", &bytes, flaw).await;
-        let connections = Connections::new(TOKEN.clone());
+        let connections = Connections::new(TOKEN.clone(), None);
         for _ in 0..3 {
             let mut copy = Vec::new();
             let sink = |offset, chunk: &[u8]| {

@@ -1,6 +1,5 @@
 //! The service that coordinators offer each other: Raft's messages, and those of rule 9.
 
-mod codec;
 mod network;
 mod server;
 mod snapshot;
@@ -14,7 +13,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use regrow_core::ClusterId;
-use regrow_proto::{Token, control};
+use regrow_proto::control;
 use serde::{Deserialize, Serialize};
 use tonic::{Response, Status};
 
@@ -86,8 +85,7 @@ pub(crate) struct Standing {
 /// Asks the coordinator at `address` for its standing.
 pub(crate) async fn survey(node: &Node, address: &str) -> Result<Standing, Status> {
     let standing =
-        within(SURVEY_DEADLINE, connect(address, &node.token)?.survey(node.address.clone()))
-            .await?;
+        within(SURVEY_DEADLINE, connect(node, address)?.survey(node.address.clone())).await?;
     if standing.member.address != address {
         let advertised = standing.member.address;
         return Err(Status::invalid_argument(format!("it advertises itself as {advertised}")));
@@ -107,21 +105,21 @@ pub(crate) async fn survey_all<'a>(
 
 /// Has the leader at `address` commit a new entry, and gives that entry's id.
 pub(crate) async fn vouch(node: &Node, address: &str, cluster: ClusterId) -> Result<LogId, Status> {
-    within(CALL_DEADLINE, connect(address, &node.token)?.vouch(cluster)).await
+    within(CALL_DEADLINE, connect(node, address)?.vouch(cluster)).await
 }
 
 /// Makes the empty coordinator at `address` part of a cluster that is being created.
 pub(crate) async fn enlist(node: &Node, address: &str, charter: Charter) -> Result<(), Status> {
-    within(CALL_DEADLINE, connect(address, &node.token)?.enlist(charter)).await
+    within(CALL_DEADLINE, connect(node, address)?.enlist(charter)).await
 }
 
 /// Passes on an operator's override of rule 9.
 pub(crate) async fn force(node: &Node, address: &str) -> Result<(), Status> {
-    within(CALL_DEADLINE, connect(address, &node.token)?.force(())).await
+    within(CALL_DEADLINE, connect(node, address)?.force(())).await
 }
 
-fn connect(address: &str, token: &Token) -> Result<Client, Status> {
-    let channel = control::channel(address, token)
+fn connect(node: &Node, address: &str) -> Result<Client, Status> {
+    let channel = control::channel(address, &node.token, node.tls.as_ref())
         .map_err(|_| Status::invalid_argument(format!("{address:?} is not a host:port")))?;
     Ok(Client::new(channel))
 }

@@ -40,7 +40,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Link;
 
     async fn new_client(&mut self, _target: u64, member: &Member) -> Link {
-        Link { node: self.0.clone(), client: connect(&member.address, &self.0.token) }
+        Link { node: self.0.clone(), client: connect(&self.0, &member.address) }
     }
 }
 

@@ -73,6 +73,7 @@ impl Cluster {
                 listen,
                 dir: dir.path().join(format!("c{index}")),
                 token_file: dir.path().join("token"),
+                tls: None,
                 peers: Vec::new(),
                 trace_file: None,
             });
@@ -184,7 +185,7 @@ impl Cluster {
     }
 
     pub(crate) fn client(&self, index: usize) -> CoordinatorClient {
-        control::connect(&self.configs[index].listen, &self.token).unwrap()
+        control::connect(&self.configs[index].listen, &self.token, None).unwrap()
     }
 
     pub(crate) async fn admin(&self, index: usize, request: AdminRequest) -> AdminAnswer {

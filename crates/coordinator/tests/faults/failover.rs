@@ -185,9 +185,9 @@ async fn garbage_and_wrong_tokens_harm_nothing() {
         let mut socket = TcpStream::connect(address).await.unwrap();
         _ = socket.write_all(&[preface, &garbage].concat()).await;
     }
-    let stranger = control::channel(address, &Token::generate()).unwrap();
+    let stranger = control::channel(address, &Token::generate(), None).unwrap();
     for route in ["/regrow.Coordinator/Call", "/regrow.Peer/Append", "/regrow.Peer/Survey"] {
-        let member = control::channel(address, &cluster.token).unwrap();
+        let member = control::channel(address, &cluster.token, None).unwrap();
         for (channel, code) in
             [(stranger.clone(), Code::Unauthenticated), (member, Code::InvalidArgument)]
         {

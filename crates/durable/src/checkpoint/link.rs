@@ -13,7 +13,8 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use regrow_core::{ByteCount, ByteRate, Error, ErrorKind, Result};
-use regrow_proto::Token;
+use regrow_proto::{Tls, Token};
+use reqwest::Certificate;
 use tokio::time::{Instant, sleep};
 
 use super::plain::PlainClient;
@@ -52,10 +53,14 @@ pub(super) struct Link {
 
 impl Link {
     /// `probe_key` need not exist.
-    pub(super) fn new(target: &Target, token: &Token, probe_key: Path) -> Result<Self> {
-        let scheme = if target.endpoint.contains("://") { "" } else { "http://" };
-        let endpoint = format!("{scheme}{}", target.endpoint.trim_end_matches('/'));
-        let store = open_store(&endpoint, target, token).map_err(|why| {
+    pub(super) fn new(
+        target: &Target,
+        token: &Token,
+        tls: Option<&Tls>,
+        probe_key: Path,
+    ) -> Result<Self> {
+        let endpoint = target.url(tls.is_some())?;
+        let store = open_store(&endpoint, target, token, tls).map_err(|why| {
             ErrorKind::Invalid.because(format!("cannot use durable storage at {endpoint}: {why}"))
         })?;
         let (answers, probing, meter) = Default::default();
@@ -167,7 +172,12 @@ impl Link {
     }
 }
 
-fn open_store(endpoint: &str, target: &Target, token: &Token) -> Result<AmazonS3, Cause> {
+fn open_store(
+    endpoint: &str,
+    target: &Target,
+    token: &Token,
+    tls: Option<&Tls>,
+) -> Result<AmazonS3, Cause> {
     let secret_key = match &target.secret_key_file {
         None => token.expose().to_owned(),
         Some(path) => std::fs::read_to_string(path)
@@ -185,14 +195,14 @@ fn open_store(endpoint: &str, target: &Target, token: &Token) -> Result<AmazonS3
         .with_unsigned_payload(true)
         .with_checksum_algorithm(Checksum::CRC64NVME)
         .with_retry(retry)
-        .with_http_connector(Connector(http_client(endpoint)?))
+        .with_http_connector(Connector(http_client(endpoint, target, tls)?))
         .build()?;
     Ok(store)
 }
 
 /// Not object_store's own client, which tells TCP to drop a connection whose bytes have waited
 /// 30 s. Behind a throttle they may.
-fn http_client(endpoint: &str) -> Result<HttpClient, Cause> {
+fn http_client(endpoint: &str, target: &Target, tls: Option<&Tls>) -> Result<HttpClient, Cause> {
     match reqwest::Url::parse(endpoint)?.scheme() {
         // It is on the cluster's own network, so not behind the environment's proxy.
         "http" => return Ok(HttpClient::new(PlainClient::new())),
@@ -207,6 +217,13 @@ fn http_client(endpoint: &str) -> Result<HttpClient, Cause> {
         .tcp_keepalive_interval(KEEPALIVE_INTERVAL)
         .pool_idle_timeout(IDLE_MAX)
         .pool_max_idle_per_host(IDLE_CONNECTIONS_MAX);
+    let authorities = tls.iter().flat_map(|tls| tls.authorities());
+    let authorities = authorities.map(Certificate::from_der).collect::<Result<Vec<_>, _>>()?;
+    // Only the bundled service takes the cluster's token for its secret key.
+    let client = match tls.is_some() && target.secret_key_file.is_none() {
+        true => client.tls_certs_only(authorities).no_proxy(),
+        false => client.tls_certs_merge(authorities),
+    };
     Ok(HttpClient::new(client.build()?))
 }
 

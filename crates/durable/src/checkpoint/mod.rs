@@ -20,7 +20,7 @@ use object_store::{
     path::Path,
 };
 use regrow_core::{ByteRate, Checkpoint, ClusterId, Content, Error, ObjectId, Result};
-use regrow_proto::Token;
+use regrow_proto::{Tls, Token};
 
 use self::link::{Cause, Link};
 pub use regrow_core::Compression;
@@ -43,9 +43,14 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     /// Checks the settings. No connection is made until one is needed.
-    pub fn connect(target: &Target, token: &Token, cluster: ClusterId) -> Result<Self> {
+    pub fn connect(
+        target: &Target,
+        token: &Token,
+        tls: Option<&Tls>,
+        cluster: ClusterId,
+    ) -> Result<Self> {
         let probe_key = Path::from(prefix(cluster) + "probe");
-        Ok(Self { link: Arc::new(Link::new(target, token, probe_key)?), cluster })
+        Ok(Self { link: Arc::new(Link::new(target, token, tls, probe_key)?), cluster })
     }
 
     /// Writes `files` as one object, and gives a checkpoint for each, in order.

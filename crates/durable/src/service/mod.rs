@@ -3,7 +3,6 @@
 //! This module owns its settings and its start.
 
 mod checksums;
-mod connections;
 mod direct;
 mod disk;
 mod download;
@@ -13,21 +12,27 @@ mod operations;
 mod throttle;
 mod uploads;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Instant};
+use std::{
+    net::SocketAddr,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Context;
+use hyper::{Method, Request, body::Incoming};
 use regrow_core::ByteRate;
-use regrow_proto::Token;
+use regrow_proto::{Tls, Token, http::Port};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::{
-    S3Error, S3ErrorCode, S3Result,
+    HttpError, HttpResponse, S3Error, S3ErrorCode, S3Result,
     auth::SimpleAuth,
     config::{S3Config, StaticConfigProvider},
     s3_error,
     service::{S3Service, S3ServiceBuilder},
 };
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
+use tokio::time::timeout;
 
 use self::{disk::Disk, operations::Operations, throttle::Throttle, uploads::Uploads};
 
@@ -39,6 +44,9 @@ pub const BUCKET: &str = "regrow";
 
 /// What one thread is trusted to take in, with the slowest checksum that a writer may ask for.
 const RATE_PER_THREAD: ByteRate = ByteRate(400_000_000);
+
+/// How long a request may take to be answered, unless it carries an object's bytes.
+const ANSWER_MAX: Duration = Duration::from_secs(60);
 
 /// The settings of `regrow durable`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +65,9 @@ pub struct Config {
     pub rate: ByteRate,
     /// The file that holds the cluster's token, which is the secret key.
     pub token_file: PathBuf,
+    /// The folder that holds `ca.pem`, `cert.pem` and `key.pem`. With it, the node speaks only TLS.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<PathBuf>,
 }
 
 fn default_name() -> String {
@@ -95,8 +106,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
 
 /// A service that has its folder and its port.
 pub struct Service {
-    listener: TcpListener,
-    address: SocketAddr,
+    port: Port,
     s3: S3Service,
     uploads: Arc<Uploads>,
 }
@@ -106,11 +116,12 @@ impl Service {
     pub async fn bind(config: &Config) -> anyhow::Result<Self> {
         anyhow::ensure!(config.rate.0 > 0, "the durable rate must be above zero, such as 100MB/s");
         let token = Token::read(&config.token_file)?;
+        let tls = Tls::of_node(config.tls.as_deref())?;
         let dir = config.dir.clone();
         let disk = tokio::task::spawn_blocking(move || Disk::open(&dir, BUCKET))
             .await?
             .with_context(|| format!("cannot keep objects in {}", config.dir.display()))?;
-        let listener = connections::listen(config.listen)
+        let port = Port::bind(config.listen, tls)
             .with_context(|| format!("cannot listen on {}", config.listen))?;
 
         let uploads = Arc::new(Uploads::default());
@@ -122,12 +133,12 @@ impl Service {
         });
         s3.set_auth(SimpleAuth::from_single(ACCESS_KEY, token.expose()));
         s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(body_limits()))));
-        Ok(Self { address: listener.local_addr()?, listener, s3: s3.build(), uploads })
+        Ok(Self { port, s3: s3.build(), uploads })
     }
 
     /// The address that was bound.
     pub fn address(&self) -> SocketAddr {
-        self.address
+        self.port.address()
     }
 
     /// Serves until it is dropped, which closes every connection.
@@ -139,8 +150,21 @@ impl Service {
                 tokio::task::spawn_blocking(move || uploads.expire(Instant::now()));
             }
         };
-        tokio::join!(connections::accept(self.listener, self.s3), expire_uploads);
+        tokio::join!(
+            self.port.serve(move |request| answer(self.s3.clone(), request)),
+            expire_uploads
+        );
     }
+}
+
+async fn answer(s3: S3Service, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
+    // A throttled PUT may rightly take any time, so intake times each of its pieces instead.
+    let is_put = request.method() == Method::PUT;
+    let response = s3.call(request.map(s3s::Body::from));
+    if is_put {
+        return response.await;
+    }
+    timeout(ANSWER_MAX, response).await.map_err(|elapsed| HttpError::new(elapsed.into()))?
 }
 
 /// Bounds the bodies that s3s holds in memory. It reads a form before it checks the signature.

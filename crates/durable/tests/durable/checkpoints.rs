@@ -88,7 +88,7 @@ async fn a_cluster_lists_and_deletes_its_own_objects_only() {
     let target = Target::bundled(format!("http://{}/", durable.config.listen));
     let (ours, theirs) = (
         durable.checkpoints(),
-        Checkpoints::connect(&target, &durable.token, ClusterId(77)).unwrap(),
+        Checkpoints::connect(&target, &durable.token, None, ClusterId(77)).unwrap(),
     );
     for (checkpoints, sequence) in [(&ours, 1), (&ours, 2), (&ours, 5000), (&theirs, 1)] {
         checkpoints.write(object(sequence), vec![file(text(9))], Compression::Never).await.unwrap();

@@ -38,6 +38,7 @@ impl Durable {
             dir: dir.path().join("durable"),
             rate,
             token_file: dir.path().join("token"),
+            tls: None,
         };
         token.write(&config.token_file).unwrap();
         let service = Service::bind(&config).await.unwrap();
@@ -66,7 +67,8 @@ impl Durable {
     }
 
     pub(crate) fn checkpoints_at(&self, address: std::net::SocketAddr) -> Checkpoints {
-        Checkpoints::connect(&Target::bundled(address.to_string()), &self.token, CLUSTER).unwrap()
+        Checkpoints::connect(&Target::bundled(address.to_string()), &self.token, None, CLUSTER)
+            .unwrap()
     }
 
     /// A plain S3 client, which signs its payloads.

@@ -49,7 +49,8 @@ impl Slot {
     fn start(worker: &Worker) -> Result<Self, Outcome> {
         let config = &worker.config;
         let secrets = [&config.token_file, &config.dir].into_iter();
-        let secrets = secrets.chain(&config.durable.secret_key_file).cloned().collect();
+        let key = config.tls.as_ref().map(|dir| dir.join(regrow_proto::tls::KEY_FILE));
+        let secrets = secrets.chain(&config.durable.secret_key_file).cloned().chain(key).collect();
         let sandbox = regrow_sandbox::Config { runtime: config.runtime.clone(), secrets };
         Ok(Self {
             sandbox: Sandbox::start(sandbox).map_err(aborted)?,

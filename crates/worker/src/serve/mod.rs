@@ -18,6 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub(crate) use self::socket::DataPort;
 use self::{
     forward::Recipients,
     socket::{Listener, Socket},
@@ -62,8 +63,8 @@ impl Server {
     pub(crate) async fn listen(self: Arc<Self>, listener: impl Listener) {
         let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
         while let Ok(place) = places.clone().acquire_owned().await {
-            let socket = match listener.next_caller().await {
-                Ok(socket) => socket,
+            let handshake = match listener.next_caller().await {
+                Ok(handshake) => handshake,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(ACCEPT_RETRY_INTERVAL).await;
@@ -72,6 +73,7 @@ impl Server {
             };
             let server = self.clone();
             tokio::spawn(async move {
+                let Ok(socket) = handshake.await else { return };
                 let mut caller = Connection(BufReader::with_capacity(REQUEST_BUFFER_BYTES, socket));
                 if let Err(error) = server.converse(&mut caller).await {
                     tracing::trace!(%error, "a data connection ended");

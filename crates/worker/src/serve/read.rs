@@ -5,9 +5,8 @@ use std::{fs::File, io, ops::Range, sync::Arc};
 use futures::StreamExt;
 use regrow_core::{CHUNK_SIZE, Checkpoint, ChunkDigests, ErrorKind, FileRef, Result};
 use regrow_proto::data::DataReply;
-use tokio::{io::AsyncWriteExt, time::timeout};
 
-use super::{Connection, STALL_DEADLINE, Server, Socket};
+use super::{Connection, Server, Socket};
 
 impl Server {
     pub(super) async fn read<S: Socket>(
@@ -87,7 +86,7 @@ impl Server {
         let mut chunks = reader.read_chunks(chunks);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(io::Error::other)?;
-            timeout(STALL_DEADLINE, caller.0.write_all(&chunk)).await??;
+            caller.send(&chunk).await?;
         }
         Ok(())
     }

@@ -79,7 +79,7 @@ async fn strangers_and_garbage_are_turned_away_and_harm_nothing() {
     let mut worker = rig.worker(16).await;
     let source = worker.make(&zeros(1)).await;
     let (peer, file) = (&source.holders[0], source.file);
-    let stranger = Connections::new(Token::generate()).read(peer, Read::whole(file)).await;
+    let stranger = Connections::new(Token::generate(), None).read(peer, Read::whole(file)).await;
     assert_eq!(stranger.err().unwrap().kind, ErrorKind::Unauthorized);
     for garbage in [vec![0xff; 64], [&[0, 0, 0, 9][..], &[0xff; 9]].concat(), Vec::new()] {
         let mut stream = UnixStream::connect(&peer.socket).await.unwrap();

@@ -106,11 +106,13 @@ impl Rig {
             dir: dir.path().join("durable"),
             rate: ByteRate(1 << 30),
             token_file: dir.path().join("token"),
+            tls: None,
         };
         let service = service::Service::bind(&config).await.unwrap();
         let durable = Target::bundled(service.address().to_string());
         tokio::spawn(service.serve());
-        let (leader, connections) = (Leader::start(&token).await, Connections::new(token.clone()));
+        let (leader, connections) =
+            (Leader::start(&token).await, Connections::new(token.clone(), None));
         Self { workers: Vec::new(), leader, connections, token, durable, dir }
     }
 
@@ -123,6 +125,7 @@ impl Rig {
             listen: Config::default_listen(),
             advertise: None,
             token_file: self.dir.path().join("token"),
+            tls: None,
             coordinators: vec![self.leader.address.clone()],
             memory: ByteCount::mib(memory_mib),
             slots: 1,
