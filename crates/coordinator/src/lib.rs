@@ -11,6 +11,7 @@ mod disk;
 mod leader;
 mod listen;
 mod membership;
+mod metrics;
 mod node;
 mod peer;
 mod retention;
@@ -19,6 +20,7 @@ mod types;
 
 use anyhow::Context;
 use regrow_proto::{Tls, Token};
+use regrow_web::HttpPort;
 
 pub use config::{Config, Tuning};
 
@@ -28,12 +30,12 @@ use crate::{disk::Disk, node::Node};
 ///
 /// Give it a single-threaded runtime: the core and all disk work have their own threads, and waking
 /// more for each message doubled the CPU that a commit takes (journal/metadata-store.md).
-pub async fn run(config: Config) -> anyhow::Result<()> {
-    run_tuned(config, Tuning::default()).await
+pub async fn run(config: Config, http: HttpPort) -> anyhow::Result<()> {
+    run_tuned(config, http, Tuning::default()).await
 }
 
 /// As [`run`], with sizes other than the usual ones.
-pub async fn run_tuned(config: Config, tuning: Tuning) -> anyhow::Result<()> {
+pub async fn run_tuned(config: Config, http: HttpPort, tuning: Tuning) -> anyhow::Result<()> {
     let token = Token::read(&config.token_file)?;
     let tls = Tls::of_node(config.tls.as_deref())?;
     let dir = config.dir.clone();
@@ -43,11 +45,13 @@ pub async fn run_tuned(config: Config, tuning: Tuning) -> anyhow::Result<()> {
         .with_context(|| format!("cannot listen on {}", config.listen))?;
     let address = config.advertised(listener.local_addr()?)?;
     tls.iter().try_for_each(|tls| tls.check_serves(&address))?;
-    tracing::info!(name = config.name, address, "the coordinator is listening");
-    let node = Node::new(config, address, token, tls, disk).await?;
+    tracing::info!(address, "the coordinator is listening");
+    let http_address = http.advertised(&address);
+    let node = Node::new(config, address, http_address, token, tls, disk).await?;
 
     tokio::select! {
         result = listen::run(&node, listener) => result,
+        result = http.serve(metrics::Gauges::of(&node)) => result,
         result = admission::run(&node) => result,
         result = leader::run(&node) => result,
         result = retention::run(&node, tuning.log_retention) => result,

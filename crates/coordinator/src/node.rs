@@ -20,12 +20,13 @@ use crate::{
 
 /// A leader that has not heard from a majority for this long turns callers away, so that they look
 /// for a better one. It is longer than an election takes.
-const MAJORITY_SILENCE_MAX: Duration = Duration::from_secs(2);
+pub(crate) const MAJORITY_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 /// One coordinator.
 pub(crate) struct Node {
     pub(crate) config: Config,
     pub(crate) address: String,
+    http: Option<String>,
     pub(crate) token: Token,
     pub(crate) tls: Option<Tls>,
     pub(crate) disk: Disk,
@@ -38,6 +39,8 @@ pub(crate) struct Node {
     pub(crate) purging: RwLock<()>,
     /// Held while an operator's change is carried out.
     pub(crate) changing: tokio::sync::Mutex<()>,
+    /// When it last took entries or a heartbeat from a leader. No answer may depend on this.
+    pub(crate) last_followed: Mutex<Option<std::time::Instant>>,
     membership_at_start: Membership,
 }
 
@@ -45,6 +48,7 @@ impl Node {
     pub(crate) async fn new(
         config: Config,
         address: String,
+        http: Option<String>,
         token: Token,
         tls: Option<Tls>,
         disk: Disk,
@@ -54,6 +58,7 @@ impl Node {
         Ok(Arc::new(Self {
             config,
             address,
+            http,
             token,
             tls,
             disk,
@@ -62,6 +67,7 @@ impl Node {
             inbox: Mutex::default(),
             purging: RwLock::default(),
             changing: tokio::sync::Mutex::default(),
+            last_followed: Mutex::default(),
             membership_at_start: Membership::clone(memberships.effective()),
         }))
     }
@@ -162,6 +168,7 @@ impl Node {
             name: self.config.name.clone(),
             rack: self.config.rack.clone(),
             address: self.address.clone(),
+            http: self.http.clone(),
             pid: std::process::id(),
             dir: self.config.dir.display().to_string(),
             is_leader: self.is_serving(),

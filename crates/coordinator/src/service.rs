@@ -6,6 +6,7 @@ use regrow_proto::{
     admin::{AdminAnswer, AdminRequest},
     control::{Answer, Commands, Coordinator, Reports},
 };
+use regrow_web::RequestTimer;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Request, Response, Status, Streaming};
 
@@ -25,7 +26,10 @@ impl Coordinator for Control {
     type SessionStream = ReceiverStream<Result<Commands, Status>>;
 
     async fn call(&self, call: Request<regrow_core::Request>) -> Result<Response<Answer>, Status> {
-        let answer = self.inbox()?.call(call.into_inner()).await;
+        let inbox = self.inbox()?;
+        let timer = RequestTimer::start(call.get_ref().into());
+        let answer = inbox.call(call.into_inner()).await;
+        timer.finish(matches!(answer, Some(Ok(Ok(_)))));
         answer.ok_or_else(|| self.0.not_leader())?.map(Response::new)
     }
 

@@ -27,6 +27,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// Whether its secret key is the cluster's token, as only the bundled service's is.
+    pub fn is_bundled(&self) -> bool {
+        self.secret_key_file.is_none()
+    }
+
     /// The bundled service at `endpoint`.
     pub fn bundled(endpoint: impl Into<String>) -> Self {
         let endpoint = endpoint.into();

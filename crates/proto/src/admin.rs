@@ -49,6 +49,8 @@ pub struct CoordinatorStatus {
     pub rack: String,
     /// Its advertised address.
     pub address: String,
+    /// The `host:port` of its HTTP port, if it has one.
+    pub http: Option<String>,
     /// Its process id.
     pub pid: u32,
     /// Its folder.

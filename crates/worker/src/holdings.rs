@@ -112,6 +112,10 @@ impl Holdings {
         self.trace.record(Change::Dropped, files.iter().copied());
     }
 
+    pub(crate) fn copies(&self) -> usize {
+        self.state.lock().copies.len()
+    }
+
     pub(crate) fn attempts_running(&self) -> usize {
         self.state.lock().running.len()
     }

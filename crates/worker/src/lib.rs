@@ -16,6 +16,7 @@ mod fetch;
 mod heartbeats;
 mod holdings;
 mod memory;
+mod metrics;
 mod outbox;
 mod serve;
 mod session;

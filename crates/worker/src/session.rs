@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use regrow_client::{Contact, Coordinators};
-use regrow_core::{ClusterId, Command, Epoch, Report};
+use regrow_core::{Addresses, ClusterId, Command, Epoch, Report};
 use regrow_proto::control::{Commands, Reports};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -41,6 +41,7 @@ pub(crate) struct Sessions {
     worker: Arc<Worker>,
     coordinators: Coordinators,
     highest_epoch: Epoch,
+    addresses: Addresses,
 }
 
 /// Why a session ended, or never began.
@@ -62,14 +63,17 @@ struct Session {
 }
 
 impl Sessions {
-    pub(crate) fn new(worker: Arc<Worker>) -> Self {
+    pub(crate) fn new(worker: Arc<Worker>, http: Option<String>) -> Self {
         // Not the worker's client's, whose connections would be driven by the data threads.
         let coordinators = Coordinators::new(
             worker.config.coordinators.clone(),
             worker.token.clone(),
             worker.tls.clone(),
         );
-        Self { worker, coordinators, highest_epoch: Epoch::default() }
+        let storage = &worker.config.durable;
+        let durable = storage.is_bundled().then(|| storage.endpoint.clone());
+        let addresses = Addresses { http, durable };
+        Self { worker, coordinators, highest_epoch: Epoch::default(), addresses }
     }
 
     /// Gives the leader's reason.
@@ -78,9 +82,13 @@ impl Sessions {
         loop {
             match self.open().await {
                 Ok(session) => {
+                    self.worker.activity.on_session();
                     match self.attend(session).await {
                         End::Retired(why) => return why,
-                        End::Broken(why) => tracing::warn!(why, "the session ended"),
+                        End::Broken(why) => {
+                            tracing::warn!(why, "the session ended");
+                            self.worker.activity.on_no_session(why);
+                        }
                     }
                     (alone_since, next_complaint) = (Instant::now(), Instant::now() + SILENCE_MAX);
                 }
@@ -88,8 +96,9 @@ impl Sessions {
                 Err(End::Broken(why)) if Instant::now() >= next_complaint => {
                     tracing::warn!(why, "no leader has welcomed this worker; it keeps trying");
                     next_complaint = Instant::now() + COMPLAINT_INTERVAL;
+                    self.worker.activity.on_no_session(why);
                 }
-                Err(End::Broken(_)) => {}
+                Err(End::Broken(why)) => self.worker.activity.on_no_session(why),
             }
             self.worker.holdings.close_session();
             let is_late = alone_since.elapsed() > LATE_AFTER;
@@ -129,6 +138,7 @@ impl Sessions {
         let heartbeats = Arc::new(Heartbeats::new(period, Instant::now()));
         let _ = release.send(heartbeats.clone());
         tracing::info!(leader = &*contact.address, %epoch, "a session has begun");
+        let _ = outbox.send(Report::Addresses(Box::new(self.addresses.clone())));
         let mut errands = JoinSet::new();
         self.worker.storage().iter().for_each(|storage| storage.forget_mark());
         errands.spawn_on(storage::vet(self.worker.clone(), outbox.clone()), &self.worker.data);

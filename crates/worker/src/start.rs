@@ -4,18 +4,19 @@ use std::{
     fs::{self, DirBuilder, File, TryLockError},
     os::{fd::AsRawFd, unix::fs::DirBuilderExt},
     path::{Path, PathBuf},
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, bail, ensure};
 use regrow_core::Peer;
 use regrow_proto::{Tls, Token};
+use regrow_web::HttpPort;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::{TcpListener, UnixListener},
     runtime::{Builder, Runtime},
     signal::unix::{SignalKind, signal},
+    task::JoinHandle,
 };
 
 use crate::{
@@ -35,7 +36,7 @@ const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 /// Runs a worker until it is retired or gets SIGTERM or SIGINT.
 ///
 /// The process must have one thread, since only then can it enter a user namespace.
-pub fn run(mut config: Config) -> anyhow::Result<()> {
+pub fn run(mut config: Config, http: HttpPort) -> anyhow::Result<()> {
     ensure!(!config.coordinators.is_empty(), "a worker needs the address of a coordinator");
     let threads = fs::read_dir("/proc/self/task").context("a worker needs /proc")?.count();
     ensure!(threads == 1, "a worker must start in a process with one thread, not {threads}");
@@ -53,15 +54,17 @@ pub fn run(mut config: Config) -> anyhow::Result<()> {
     let data = data_runtime(config.slots)?;
     let (port, socket, peer) = data.block_on(bind(&config, &folder))?;
     tls.iter().try_for_each(|tls| tls.check_serves(&peer.address))?;
-    tracing::info!(name = peer.name, address = peer.address, "the worker is listening");
+    tracing::info!(address = peer.address, "the worker is listening");
     let worker = Worker::new(config, token, tls.clone(), peer, tmpfs, data.handle().clone())?;
     let server = Server::new(worker.clone());
     data.spawn(server.clone().listen(DataPort { listener: port, tls }));
     data.spawn(server.listen(socket));
+    let sessions = Sessions::new(worker.clone(), http.advertised(&worker.info.peer.address));
+    let http = data.spawn(http.serve(worker.clone()));
 
     let control = Builder::new_current_thread().enable_all().build()?;
     crate::memory::unmap_start_up_code();
-    let why = control.block_on(until_told_to_exit(worker.clone()))?;
+    let why = control.block_on(until_told_to_exit(sessions, http))?;
     tracing::info!(why, "the worker is exiting");
     worker.reset(None);
     let _ = fs::remove_file(worker.config.dir.join(SOCKET_NAME));
@@ -70,12 +73,15 @@ pub fn run(mut config: Config) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn until_told_to_exit(worker: Arc<Worker>) -> anyhow::Result<String> {
+async fn until_told_to_exit(
+    sessions: Sessions,
+    http: JoinHandle<anyhow::Result<()>>,
+) -> anyhow::Result<String> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let sessions = Sessions::new(worker);
     Ok(tokio::select! {
         why = sessions.until_retired() => why,
+        Ok(Err(cannot_listen)) = http => return Err(cannot_listen),
         _ = terminate.recv() => "it got SIGTERM".to_owned(),
         _ = interrupt.recv() => "it got SIGINT".to_owned(),
     })

@@ -30,6 +30,8 @@ pub(crate) struct Storage {
     /// The mark that this session's leader named, if it was there when last looked for.
     mark: Mutex<Option<StorageMark>>,
     was_ever_right: AtomicBool,
+    /// Whether the mark was there at the last look that got an answer.
+    is_right: AtomicBool,
 }
 
 /// The cluster's mark, which the storage does not hold.
@@ -43,7 +45,8 @@ impl Storage {
             worker.tls.as_ref(),
             cluster,
         )?;
-        Ok(Self { cluster, checkpoints, mark: Mutex::default(), was_ever_right: false.into() })
+        let (mark, was_ever_right, is_right) = Default::default();
+        Ok(Self { cluster, checkpoints, mark, was_ever_right, is_right })
     }
 
     /// An operator may have replaced the mark between two sessions.
@@ -62,6 +65,21 @@ impl Storage {
         let written = write.await?;
         self.look_for(mark).await?.map_err(refuse)?;
         Ok(written)
+    }
+
+    /// Says why the worker is not known to have the cluster's storage, if it is not.
+    pub(crate) async fn readiness(&self, worker: &Worker) -> Result<()> {
+        if self.is_right.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        if !self.was_ever_right.load(Ordering::Relaxed) {
+            let endpoint = &worker.config.durable.endpoint;
+            let why =
+                format!("it has yet to see the cluster's mark in durable storage at {endpoint}");
+            return Err(ErrorKind::TryAgain.because(why));
+        }
+        // Otherwise only a write would show that the storage has been put back.
+        self.recognise(worker).await?.map(drop).map_err(|missing| self.refusal(worker, missing))
     }
 
     async fn recognise(&self, worker: &Worker) -> Result<Result<StorageMark, Missing>> {
@@ -91,6 +109,7 @@ impl Storage {
     async fn look_for(&self, mark: StorageMark) -> Result<Result<StorageMark, Missing>> {
         let found = self.checkpoints.has_mark(mark).await?.then_some(mark);
         *self.mark.lock() = found;
+        self.is_right.store(found.is_some(), Ordering::Relaxed);
         self.was_ever_right.fetch_or(found.is_some(), Ordering::Relaxed);
         Ok(found.ok_or(Missing(mark)))
     }
@@ -103,7 +122,7 @@ impl Storage {
              `regrow check --adopt`",
             self.checkpoints.key_of_mark(mark)
         );
-        tracing::error!("{why}");
+        tracing::error!(why, "the durable storage is not the cluster's");
         ErrorKind::TryAgain.because(why)
     }
 }

@@ -16,6 +16,7 @@ use crate::{
     fetch::Fetches,
     holdings::Holdings,
     memory::{Room, Tmpfs},
+    metrics::Activity,
     outbox::Outbox,
     storage::Storage,
 };
@@ -33,6 +34,7 @@ pub(crate) struct Worker {
     pub(crate) holdings: Holdings,
     pub(crate) attempts: Attempts,
     pub(crate) fetches: Fetches,
+    pub(crate) activity: Activity,
     /// For programs, and for its connections to peers.
     pub(crate) client: Client,
     storage: Mutex<Option<Arc<Storage>>>,
@@ -49,7 +51,7 @@ impl Worker {
     ) -> anyhow::Result<Arc<Self>> {
         let host = regrow_sandbox::probe();
         let warnings: Vec<_> = host.missing().map(ToString::to_string).collect();
-        warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
+        warnings.iter().for_each(|why| tracing::warn!(why, "this host lacks a feature"));
         if !host.can_run_tasks() {
             config.slots = 0;
         }
@@ -75,6 +77,7 @@ impl Worker {
             holdings: Holdings::new(outbox, copy_trace),
             attempts: Attempts::new(&config, host.can_pin())?,
             fetches: Fetches::new(),
+            activity: Activity::default(),
             client: Client::new(config.coordinators.clone(), token.clone(), tls.clone()),
             storage: Mutex::default(),
             config,

@@ -44,6 +44,7 @@ impl Layout {
             role,
             rack: format!("rack-{}", number % racks),
             address: address.clone(),
+            http: None,
         };
         let coordinators = self.coordinators.iter().enumerate();
         let workers = self.workers.iter().enumerate();
@@ -57,7 +58,7 @@ impl Layout {
     /// Each node's address, and its command line.
     pub(super) fn commands(&self, options: &Options) -> Result<Vec<(String, String)>> {
         let token_file = std::path::absolute(&self.token_file)?;
-        let command = |Node { name, role, rack, address }: Node| {
+        let command = |Node { name, role, rack, address, .. }: Node| {
             let member = format!("--rack {rack} --advertise {address}");
             let own = match role {
                 Role::Coordinator => format!("{member} --peers {}", self.coordinators.join(",")),

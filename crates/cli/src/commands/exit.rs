@@ -22,9 +22,18 @@ pub(crate) fn report(outcome: anyhow::Result<()>) -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<StdoutClosed>() => ExitCode::SUCCESS,
         Err(error) => {
-            note(format_args!("error: {error:#}"));
+            tell(&error);
             ExitCode::from(code(&error))
         }
+    }
+}
+
+/// A node's last words are a line of its log like any other.
+pub(crate) fn tell(error: &anyhow::Error) {
+    if super::logs::is_json() {
+        tracing::error!(error = format!("{error:#}"), "the node has failed");
+    } else {
+        note(format_args!("error: {error:#}"));
     }
 }
 

@@ -6,7 +6,9 @@ mod cluster;
 mod exit;
 mod files;
 mod jobs;
+mod logs;
 mod members;
+mod observation;
 mod operate;
 mod output;
 mod progress;
@@ -88,6 +90,8 @@ enum Command {
     Client(ClientCommand),
     /// Check whether this machine can run tasks, and say how to fix it if not
     Doctor,
+    /// Print the token that opens only metrics and health checks, for Prometheus
+    MetricsToken(observation::MetricsToken),
     /// Run one coordinator
     #[command(after_help = BY_HAND)]
     Coordinator(roles::Coordinator),
@@ -155,6 +159,7 @@ impl Line {
             Command::Status => block_on(status::run(format)),
             Command::Client(command) => block_on(command.run(format, self.patience)),
             Command::Doctor => operate::doctor(format),
+            Command::MetricsToken(token) => token.run(),
             Command::Coordinator(coordinator) => coordinator.run(),
             Command::Worker(worker) => worker.run(),
             Command::Durable(durable) => durable.run(),

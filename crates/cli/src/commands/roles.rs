@@ -5,18 +5,17 @@
 
 use std::{
     fs,
-    io::{self, IsTerminal},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use regrow_core::{ByteCount, ByteRate};
+use regrow_web::HttpPort;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
-use tracing_subscriber::EnvFilter;
 
-use super::exit::BadUsage;
+use super::{exit::BadUsage, observation::Observation};
 use crate::slice::{self, Scope};
 
 /// The keys whose relative paths start at the folder of the file that holds them.
@@ -44,6 +43,9 @@ struct NodeFlags {
     /// makes them
     #[arg(long, value_name = "DIR")]
     tls: Option<PathBuf>,
+    #[command(flatten)]
+    #[serde(flatten)]
+    observation: Observation,
 }
 
 #[derive(clap::Args, Debug, Serialize)]
@@ -129,17 +131,14 @@ pub(crate) struct Durable {
 
 impl Coordinator {
     pub(crate) fn run(self) -> Result<()> {
-        let config = configure(self.node.config.as_deref(), &self)?;
-        become_node();
+        let (config, http) = become_node("coordinator", self.node.config.as_deref(), &self)?;
         crate::allocator::use_mimalloc();
         slice::shorten(&Scope::Descendants);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let Err(error) = runtime.block_on(regrow_coordinator::run(config)) else { return Ok(()) };
-        // Its log may be on the disk that has just filled up.
-        let _ = std::io::Write::write_all(
-            &mut std::io::stderr(),
-            format!("error: {error:#}\n").as_bytes(),
-        );
+        let Err(error) = runtime.block_on(regrow_coordinator::run(config, http)) else {
+            return Ok(());
+        };
+        super::exit::tell(&error);
         // An ordinary exit would destroy RocksDB's globals under threads that still use them, and abort.
         // SAFETY: a coordinator may be killed at any moment, so it has nothing to clean up.
         unsafe { libc::_exit(1) }
@@ -148,45 +147,49 @@ impl Coordinator {
 
 impl Worker {
     pub(crate) fn run(self) -> Result<()> {
-        let config = configure(self.node.config.as_deref(), &self)?;
-        become_node();
+        let (config, http) = become_node("worker", self.node.config.as_deref(), &self)?;
         // This thread keeps the session with the leader. Tasks are better off with long slices.
         slice::shorten(&Scope::ThisThread);
-        regrow_worker::run(config)
+        regrow_worker::run(config, http)
     }
 }
 
 impl Durable {
     pub(crate) fn run(self) -> Result<()> {
-        let config = configure(self.node.config.as_deref(), &self)?;
-        become_node();
-        regrow_durable::service::run(config)
+        let (config, http) = become_node("durable", self.node.config.as_deref(), &self)?;
+        regrow_durable::service::run(config, http)
     }
 }
 
-/// Starts no thread: a worker has yet to enter its namespaces.
-fn become_node() {
-    let filter =
-        EnvFilter::try_from_env("REGROW_LOG").unwrap_or_else(|_| "warn,regrow=info".into());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).log_internal_errors(false);
-    log.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+/// Gives the role's settings and its HTTP port. Starts no thread: a worker has yet to enter its
+/// namespaces.
+fn become_node<Config: Serialize + DeserializeOwned>(
+    role: &'static str,
+    file: Option<&Path>,
+    flags: &impl Serialize,
+) -> Result<(Config, HttpPort)> {
+    let (own, of_role) = Observation::split(configure(file, flags)?);
+    let (observation, config): (Observation, Config) = (parse(own)?, parse(of_role)?);
+    let http = observation.begin(role, &Table::try_from(&config)?)?;
 
     // The usual soft limit of 1,024 descriptors is fewer than a large cluster has connections.
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!("cannot raise the limit on open files: {error}");
+        tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    Ok((config, http))
 }
 
-fn configure<Config: DeserializeOwned>(
-    file: Option<&Path>,
-    flags: &impl Serialize,
-) -> Result<Config> {
+fn configure(file: Option<&Path>, flags: &impl Serialize) -> Result<Table> {
     let mut settings = match file {
         Some(file) => read(file).with_context(|| format!("cannot read {}", file.display()))?,
         None => Table::new(),
     };
     overlay(&mut settings, Table::try_from(flags)?);
+    Ok(settings)
+}
+
+fn parse<Config: DeserializeOwned>(settings: Table) -> Result<Config> {
     settings.try_into().map_err(|error: toml::de::Error| {
         let error = error.to_string().trim_end().replace('\n', " ");
         BadUsage(format!("{error}. Settings come from flags and from --config FILE; see --help"))

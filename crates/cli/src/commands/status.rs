@@ -9,6 +9,7 @@ use anyhow::Result;
 use regrow::local::{Cluster, Role};
 use regrow_client::{Config, Coordinators};
 use regrow_core::{ClusterStatus, ErrorKind, Request, Response, WorkerStatus};
+use regrow_durable::{Checkpoints, Target};
 use regrow_proto::{Tls, Token, admin::CoordinatorStatus, control};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -33,6 +34,8 @@ struct NodeLine {
     up: bool,
     leader: bool,
     address: String,
+    /// Where its metrics and health checks are.
+    http: Option<String>,
     #[serde(flatten)]
     load: Option<WorkerLoad>,
     /// Why it is not doing its work, if it is not.
@@ -66,6 +69,8 @@ pub(crate) async fn run(format: Format) -> Result<()> {
     nodes.extend(status.iter().flat_map(|status| &status.workers).map(NodeLine::of_worker));
     if let Some(local) = &local {
         nodes = with_local_nodes(nodes, local, status.is_some());
+    } else if let Some(status) = status {
+        nodes.extend(durable_node(status, &token, tls.as_ref()).await);
     }
 
     let warnings = warnings(&nodes, status, local.as_ref());
@@ -120,6 +125,32 @@ async fn ask_leader(
     None
 }
 
+/// The bundled durable service, which the leader knows of only through its workers.
+async fn durable_node(
+    status: &ClusterStatus,
+    token: &Token,
+    tls: Option<&Tls>,
+) -> Option<NodeLine> {
+    let workers = status.workers.iter().filter(|worker| worker.addresses.durable.is_some());
+    let endpoint = workers.max_by_key(|worker| worker.up)?.addresses.durable.clone()?;
+    let storage =
+        Checkpoints::connect(&Target::bundled(&endpoint), token, tls, status.cluster).ok()?;
+    let address = endpoint.rsplit("://").next()?.trim_end_matches('/').to_owned();
+    let silent = NodeLine::silent(Role::Durable, address);
+    let Ok(Ok(node)) = timeout(DESCRIBE_PATIENCE, storage.describe_service()).await else {
+        // Only the cluster's own token is its key, so to any other it would always seem down.
+        return token.id().is_none().then_some(silent);
+    };
+    // It may listen on every address, and then does not know by which it is reached.
+    let host = silent.address.rsplit_once(':').map_or(&*silent.address, |(host, _)| host);
+    let http = node.http.map(|http| match http.parse::<std::net::SocketAddr>() {
+        Ok(bound) if bound.ip().is_unspecified() => format!("{host}:{}", bound.port()),
+        _ => http,
+    });
+    let (name, pid, dir, condition) = (node.name, Some(node.pid), node.dir, node.not_ready);
+    Some(NodeLine { name, pid, dir, http, condition, up: true, ..silent })
+}
+
 /// Adds what only the launcher knows: nodes that nobody has heard from, and processes that have
 /// died too recently for the leader to have noticed.
 fn with_local_nodes(mut heard: Vec<NodeLine>, local: &Cluster, has_leader: bool) -> Vec<NodeLine> {
@@ -143,7 +174,8 @@ fn with_local_nodes(mut heard: Vec<NodeLine>, local: &Cluster, has_leader: bool)
         }
         let (name, rack) = (node.name.clone(), node.rack.clone());
         let dir = local.data_dir(node).display().to_string();
-        lines.push(NodeLine { name, rack, pid, dir, leader: line.leader && line.up, ..line });
+        let (http, leader) = (node.http.clone(), line.leader && line.up);
+        lines.push(NodeLine { name, rack, pid, dir, http, leader, ..line });
     }
     lines.extend(heard);
     lines.sort_by_key(|line| line.role);
@@ -161,6 +193,7 @@ impl NodeLine {
             up: false,
             leader: false,
             address,
+            http: None,
             load: None,
             condition: Some("silent".to_owned()),
             warnings: Vec::new(),
@@ -177,6 +210,7 @@ impl NodeLine {
             up: true,
             leader: status.is_leader,
             address,
+            http: status.http,
             load: None,
             condition: status.waiting_for.map(|what| format!("waiting for {what}")),
             warnings: status.warnings,
@@ -184,7 +218,7 @@ impl NodeLine {
     }
 
     fn of_worker(worker: &WorkerStatus) -> Self {
-        let WorkerStatus { ref info, up, draining, memory_used, files, attempts } = *worker;
+        let WorkerStatus { ref info, up, draining, memory_used, files, attempts, .. } = *worker;
         let (memory, slots) = (info.memory, info.slots);
         let condition = if up { draining.then_some("draining") } else { Some("silent") };
         Self {
@@ -196,6 +230,7 @@ impl NodeLine {
             up,
             leader: false,
             address: info.peer.address.clone(),
+            http: worker.addresses.http.clone(),
             load: Some(WorkerLoad { memory, memory_used, files, slots, attempts }),
             condition: condition.map(str::to_owned),
             // The leader has these among its own.

@@ -119,6 +119,7 @@ impl Cluster {
             role: Role::Coordinator,
             rack: String::new(),
             address: address.clone(),
+            http: None,
         });
         self.role(Role::Coordinator).into_iter().chain(added).collect()
     }
@@ -274,6 +275,7 @@ impl Cluster {
         serving::create_if_new(self)?;
         self.start_missing(&self.role(Role::Worker))?;
         serving::await_all(self)?;
+        super::prometheus::write_config(self)?;
         let config = node_config::of_clients(&self.folder, &self.plan);
         folder::write_toml(&self.folder.client_config(), &config)
     }

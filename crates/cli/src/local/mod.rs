@@ -9,6 +9,7 @@
 //! client.toml             what clients need
 //! token
 //! tls/                    with TLS: the authority, and the certificate that all nodes share
+//! prometheus.yml          scrapes every node, with the token in metrics-token
 //! processes/NAME          which process the node last was
 //! nodes/NAME/config.toml  written from the plan at each start
 //! nodes/NAME/log
@@ -35,6 +36,7 @@ mod node_config;
 mod plan;
 mod ports;
 mod process;
+mod prometheus;
 mod serving;
 
 pub use cluster::Cluster;

@@ -49,7 +49,8 @@ pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<Strin
             tls,
         }),
     };
-    Ok(format!("{HEADER}{}", config?))
+    let http = node.http.as_ref().map_or(String::new(), |http| format!("http = {http:?}\n"));
+    Ok(format!("{HEADER}{http}{}", config?))
 }
 
 pub(super) fn of_clients(folder: &Folder, plan: &Plan) -> regrow_client::Config {

@@ -152,6 +152,9 @@ pub struct Node {
     pub rack: String,
     /// Where it listens. A worker's port is 0: it takes any, and tells the leader.
     pub address: String,
+    /// Where its metrics and health checks are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub http: Option<String>,
 }
 
 /// All that is needed to start a cluster's nodes again as they were.
@@ -173,6 +176,7 @@ impl Plan {
             role,
             rack,
             address: format!("127.0.0.1:{port}"),
+            http: None,
         };
         let mut nodes = Vec::new();
         for number in 0..options.coordinators {
@@ -186,6 +190,9 @@ impl Plan {
         for number in 0..options.workers {
             let rack = format!("rack-{}", number % options.racks);
             nodes.push(node(format!("worker-{number}"), Role::Worker, rack, 0));
+        }
+        for node in &mut nodes {
+            node.http = Some(format!("127.0.0.1:{}", ports.reserve()?));
         }
         Ok(Self { options: options.with_absolute_paths()?, nodes, added_coordinators: Vec::new() })
     }

@@ -1,4 +1,4 @@
-//! Chooses the ports that coordinators and the durable service keep for life.
+//! Chooses the ports that nodes keep for life.
 
 use std::{
     fs,
@@ -12,6 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::plan::Node;
 
@@ -25,30 +26,41 @@ const CANDIDATES: RangeInclusive<u16> = 10_000..=u16::MAX;
 #[derive(Debug, Default)]
 pub(super) struct Ports {
     claims: Vec<UnixDatagram>,
+    /// The best is last.
+    untried: Vec<u16>,
 }
 
 impl Ports {
     /// Claims the ports of an existing cluster, but for those that someone else is holding for it.
     pub(super) fn claim_all(&mut self, nodes: &[Node]) {
-        let port = |node: &Node| node.address.rsplit_once(':')?.1.parse().ok();
-        self.claims
-            .extend(nodes.iter().filter_map(port).filter(|&port| port != 0).filter_map(claim));
+        allow_descriptors();
+        let addresses = nodes.iter().flat_map(|node| node.http.iter().chain([&node.address]));
+        let ports = addresses.filter_map(|address| address.rsplit_once(':')?.1.parse().ok());
+        self.claims.extend(ports.filter(|&port| port != 0).filter_map(claim));
     }
 
     /// A free port, if possible outside the range that the kernel hands to outgoing connections:
     /// one of those could take the port while its node is down.
     pub(super) fn reserve(&mut self) -> Result<u16> {
-        let ephemeral = ephemeral_range().unwrap_or(32_768..=60_999);
-        let mut candidates: Vec<u16> = CANDIDATES.collect();
-        candidates.shuffle(&mut rand::rng());
-        candidates.sort_by_key(|port| ephemeral.contains(port));
-        let found = candidates
-            .into_iter()
+        if self.untried.is_empty() {
+            allow_descriptors();
+            let ephemeral = ephemeral_range().unwrap_or(32_768..=60_999);
+            self.untried = CANDIDATES.collect();
+            self.untried.shuffle(&mut rand::rng());
+            self.untried.sort_by_key(|port| !ephemeral.contains(port));
+        }
+        let found = std::iter::from_fn(|| self.untried.pop())
             .find_map(|port| Some((port, claim(port).filter(|_| is_free(port))?)));
         let (port, claim) = found.context("no port on 127.0.0.1 is free; is loopback up?")?;
         self.claims.push(claim);
         Ok(port)
     }
+}
+
+/// A thousand nodes have more ports than the usual soft limit has descriptors.
+fn allow_descriptors() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 fn claim(port: u16) -> Option<UnixDatagram> {
@@ -81,7 +93,13 @@ mod tests {
         let port = Ports::default().reserve().unwrap();
         let (name, rack, address) = (String::new(), String::new(), format!("127.0.0.1:{port}"));
         let mut ports = Ports::default();
-        ports.claim_all(&[Node { name, role: crate::local::Role::Durable, rack, address }]);
+        ports.claim_all(&[Node {
+            name,
+            role: crate::local::Role::Durable,
+            rack,
+            address,
+            http: None,
+        }]);
         assert!(claim(port).is_none());
     }
 }

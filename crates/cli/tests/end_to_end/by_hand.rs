@@ -44,9 +44,12 @@ fn roles_started_from_flags_and_files_make_a_cluster() {
     let regrow =
         |line: &str| finish(user.command(line).env("REGROW_CONFIG", "client.toml")).succeeds();
     let nodes = || items(&regrow("status --json").json()["nodes"]).to_vec();
-    eventually("the worker has joined", || nodes().iter().any(|node| node["role"] == "worker"));
+    eventually("all are known", || nodes().iter().any(|node| node["name"] == "durable"));
     let nodes = nodes();
-    assert_eq!(nodes.iter().map(|it| &it["name"]).collect::<Vec<_>>(), ["c1", "c2", "c3", "w"]);
+    assert_eq!(
+        nodes.iter().map(|it| &it["name"]).collect::<Vec<_>>(),
+        ["c1", "c2", "c3", "w", "durable"]
+    );
     assert_eq!(nodes[3]["address"], advertised);
     user.write("words", "b\na\n");
     regrow("put words /b/words");

@@ -86,6 +86,7 @@ impl Coordinator for FakeCoordinator {
         _: tonic::Request<AdminRequest>,
     ) -> Result<tonic::Response<AdminAnswer>, Status> {
         Ok(tonic::Response::new(Ok(CoordinatorStatus {
+            http: None,
             name: self.address.clone(),
             rack: String::new(),
             address: self.address.clone(),

@@ -106,7 +106,7 @@ impl Admission {
     fn wait_for(&self, what: String) {
         let mut progress = self.progress.lock();
         if progress.waiting_for.as_ref() != Some(&what) {
-            tracing::info!("waiting for {what}");
+            tracing::info!(waiting_for = what, "not caught up yet");
             progress.waiting_for = Some(what);
         }
     }

@@ -44,8 +44,9 @@ async fn coordinators(dir: &TempDir, terms: [u64; 3]) -> Vec<Arc<Node>> {
         disk.save_charter(charter.clone()).await.unwrap();
         disk.log.save_vote(&Vote::new(term, members[0].0)).await.unwrap();
         disk.log.blocking_append([entry.clone()]).await.unwrap();
-        let node =
-            Node::new(config, member.address.clone(), token.clone(), None, disk).await.unwrap();
+        let node = Node::new(config, member.address.clone(), None, token.clone(), None, disk)
+            .await
+            .unwrap();
         nodes.push(node.clone());
         tokio::spawn(async move { crate::listen::run(&node, listener).await });
     }

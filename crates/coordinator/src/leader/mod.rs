@@ -39,7 +39,9 @@ pub(crate) async fn run(node: &Arc<Node>) -> anyhow::Result<()> {
         let epoch = Epoch(won.await.context("Raft has stopped")?.vote.leader_id.term);
         last_epoch = epoch;
         tracing::info!(%epoch, "elected");
-        rack_warnings(&node.voters()).iter().for_each(|warning| tracing::warn!("{warning}"));
+        for why in rack_warnings(&node.voters()) {
+            tracing::warn!(why, "coordinators share a rack");
+        }
         let pulse = Arc::new(Pulse::default());
         trace = tokio::select! {
             trace = hold_office(node.clone(), epoch, trace, pulse.clone()) => trace?,

@@ -36,11 +36,11 @@ impl Trace {
 
     pub(super) fn record(&mut self, fact: &Fact) {
         match fact {
-            Fact::WorkerJoined { name } => tracing::info!(name, "a worker joined"),
+            Fact::WorkerJoined { name } => tracing::info!(worker = name, "a worker joined"),
             Fact::WorkerLost { name, files_lost } => {
-                tracing::warn!(name, files_lost, "a worker was lost");
+                tracing::warn!(worker = name, files_lost, "a worker was lost");
             }
-            Fact::Quarantined { why } => tracing::warn!("a recipe was quarantined: {why}"),
+            Fact::Quarantined { why } => tracing::warn!(why, "a recipe was quarantined"),
             _ => {}
         }
         if self.file.is_some() {

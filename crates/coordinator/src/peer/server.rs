@@ -57,7 +57,11 @@ fn answer<T>(result: Result<T, impl Display>) -> Answer<T> {
 impl Peer for Server {
     async fn append(&self, call: Request<AppendCall>) -> Answer<AppendAnswer> {
         let (raft, request) = self.open(call.into_inner())?;
-        answer(raft.append_entries(request).await.map(|result| result.map_err(Into::into)))
+        let appended = raft.append_entries(request).await;
+        if let Ok(Ok(_)) = appended {
+            *self.0.last_followed.lock() = Some(std::time::Instant::now());
+        }
+        answer(appended.map(|result| result.map_err(Into::into)))
     }
 
     async fn vote(&self, call: Request<VoteCall>) -> Answer<VoteAnswer> {

@@ -43,7 +43,10 @@ fn coordinator_process() {
     });
     let tuning = Tuning { log_retention, ..Tuning::default() };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.unwrap().block_on(regrow_coordinator::run_tuned(config, tuning)).unwrap();
+    runtime
+        .unwrap()
+        .block_on(regrow_coordinator::run_tuned(config, Default::default(), tuning))
+        .unwrap();
 }
 
 pub(crate) struct Cluster {

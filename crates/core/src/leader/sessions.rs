@@ -19,8 +19,8 @@ use super::{
     runs::Rank,
 };
 use crate::{
-    Action, AttemptId, ByteCount, Command, Fact, Hello, Moment, Report, SessionId, TaskId,
-    WorkerInfo,
+    Action, Addresses, AttemptId, ByteCount, Command, Fact, Hello, Moment, Report, SessionId,
+    TaskId, WorkerInfo,
     catalog::{Catalog, Standing, WorkerRecord, keys},
 };
 
@@ -63,6 +63,13 @@ pub(super) struct Member {
     pub(super) session: Option<SessionId>,
     /// Why this leader would not have it.
     pub(super) turned_away: Option<String>,
+    pub(super) addresses: Addresses,
+}
+
+impl Member {
+    fn new(record: WorkerRecord, session: Option<SessionId>) -> Self {
+        Self { record, session, turned_away: None, addresses: Addresses::default() }
+    }
 }
 
 /// A worker that has a session.
@@ -101,7 +108,7 @@ impl Workers {
     pub(super) fn recover(catalog: &Catalog, now: Moment) -> Self {
         let records = catalog.scan(&keys::worker(""), None, usize::MAX).into_iter();
         let member = |(_, record): (_, WorkerRecord)| {
-            (record.info.peer.name.clone(), Member { record, session: None, turned_away: None })
+            (record.info.peer.name.clone(), Member::new(record, None))
         };
         let members: BTreeMap<_, _> = records.map(member).collect();
         let was_up = members.iter().filter(|(_, member)| member.record.standing == Standing::Up);
@@ -243,6 +250,7 @@ impl Core {
             Report::FetchFailed { file, .. } => self.on_hand_over_failed(file.id),
             Report::Objects(objects) => self.delete_orphans(objects),
             Report::WrongStorage { why } => self.on_wrong_storage(session, why),
+            Report::Addresses(addresses) => self.on_addresses(session, *addresses),
         }
     }
 
@@ -254,7 +262,7 @@ impl Core {
         }
         let name = info.peer.name.clone();
         let Some(record) = self.admit_incarnation(session, &info) else { return };
-        let member = Member { record, session: Some(session), turned_away: None };
+        let member = Member::new(record, Some(session));
         self.workers.members.insert(name.clone(), member);
         let is_foreign = cluster.is_some_and(|cluster| cluster != self.cluster);
         self.workers.racks.join(session, &info);

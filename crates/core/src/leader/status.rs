@@ -3,9 +3,24 @@
 use std::time::Duration;
 
 use super::{Core, sessions::Member};
-use crate::{ByteRate, CheckpointStatus, ClusterStatus, Purpose, WorkerStatus, catalog::Standing};
+use crate::{
+    Addresses, ByteRate, CheckpointStatus, ClusterStatus, Purpose, SessionId, WorkerStatus,
+    catalog::Standing,
+};
+
+/// Longer addresses are not shown, so that a status stays within a message.
+const ADDRESS_BYTES_MAX: usize = 512;
 
 impl Core {
+    pub(super) fn on_addresses(&mut self, session: SessionId, addresses: Addresses) {
+        let bounded = |address: Option<String>| address.filter(|it| it.len() <= ADDRESS_BYTES_MAX);
+        let (http, durable) = (bounded(addresses.http), bounded(addresses.durable));
+        let name = self.workers[session].info.peer.name.clone();
+        if let Some(member) = self.workers.members.get_mut(&name) {
+            member.addresses = Addresses { http, durable };
+        }
+    }
+
     pub(super) fn status(&self) -> ClusterStatus {
         let members = self.workers.members.values();
         let members = members.filter(|member| member.record.standing != Standing::Drained);
@@ -21,8 +36,11 @@ impl Core {
             checkpoints: CheckpointStatus {
                 backlog: self.backlog(),
                 link_rate: self.link.rate(),
+                demand: self.link_demand(),
+                is_failing: self.link.failure.is_some(),
                 tasks_held: self.jobs.open.values().map(|job| job.held.len() as u64).sum(),
             },
+            recipes_quarantined: self.graph.quarantined.len() as u64,
             totals: self.totals.clone(),
             warnings: self.warnings(),
         }
@@ -32,6 +50,7 @@ impl Core {
         let worker = member.session.map(|session| &self.workers[session]);
         WorkerStatus {
             info: member.record.info.clone(),
+            addresses: member.addresses.clone(),
             up: worker.is_some(),
             draining: worker.is_some_and(|worker| worker.drain.is_some()),
             memory_used: worker.map(|worker| worker.memory_used).unwrap_or_default(),
@@ -69,11 +88,15 @@ impl Core {
         warnings
     }
 
+    fn link_demand(&self) -> ByteRate {
+        let demands = self.jobs.open.values().map(|job| job.cutting.demand.0);
+        ByteRate(demands.fold(0, u64::saturating_add))
+    }
+
     /// If the gate is slowing jobs because the link is too slow, what would be enough.
     fn link_warning(&self) -> Option<String> {
         let (held, rate) = (self.checkpointer.jobs_held.len(), self.link.rate());
-        let demands = self.jobs.open.values().map(|job| job.cutting.demand.0);
-        let demand = ByteRate(demands.fold(0, u64::saturating_add));
+        let demand = self.link_demand();
         if held == 0 || demand <= rate {
             return None;
         }

@@ -17,7 +17,8 @@ use crate::{
 ///
 /// A request with a `wait` is answered within that time. If what it waits for has not happened,
 /// the error is retryable and says what is holding it up.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Request {
     /// Describes a file. Gives [`Response::File`].

@@ -11,6 +11,6 @@ pub use views::{
     Lineage, LineageStage, RecipeInfo, RecordedCheckpoint, StageInfo, Totals, WorkerStatus,
 };
 pub use worker::{
-    AttemptKey, AttemptResult, Command, Follows, Hello, Input, Outcome, Purpose, Report, Success,
-    TaskSpec, WorkerInfo,
+    Addresses, AttemptKey, AttemptResult, Command, Follows, Hello, Input, Outcome, Purpose, Report,
+    Success, TaskSpec, WorkerInfo,
 };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::WorkerInfo;
+use super::{Addresses, WorkerInfo};
 use crate::{
     ByteCount, ByteRate, Checkpoint, ClusterId, Content, Epoch, Error, FileId, FilePath, FileRef,
     JobId, Recipe, RecipeId, RecipeState, Settings, StageId,
@@ -191,6 +191,8 @@ pub struct ClusterStatus {
     pub rebuilds_pending: u64,
     /// The checkpointer and the gate.
     pub checkpoints: CheckpointStatus,
+    /// Recipes that turned out not to be repeatable.
+    pub recipes_quarantined: u64,
     /// What has happened under this leader.
     pub totals: Totals,
     /// What an operator should know, each with its remedy.
@@ -202,6 +204,8 @@ pub struct ClusterStatus {
 pub struct WorkerStatus {
     /// What it said of itself when it last joined.
     pub info: WorkerInfo,
+    /// Known only once it has been connected to this leader.
+    pub addresses: Addresses,
     /// Whether it is connected.
     pub up: bool,
     /// Whether it is being drained.
@@ -221,6 +225,10 @@ pub struct CheckpointStatus {
     pub backlog: ByteCount,
     /// What the link has been seen to absorb.
     pub link_rate: ByteRate,
+    /// What the cuts of the running jobs need of the link.
+    pub demand: ByteRate,
+    /// Whether the last upload failed.
+    pub is_failing: bool,
     /// Finished tasks that the gate is holding back.
     pub tasks_held: u64,
 }

@@ -68,6 +68,17 @@ pub enum Report {
     Objects(Vec<ObjectId>),
     /// The worker was started with durable storage that is not the cluster's.
     WrongStorage { why: String },
+    /// Sent once in each session, for operators.
+    Addresses(Box<Addresses>),
+}
+
+/// What a worker was configured with, which the leader only shows.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Addresses {
+    /// The `host:port` of its HTTP port, if it has one.
+    pub http: Option<String>,
+    /// The URL of its durable storage, if that is the bundled service.
+    pub durable: Option<String>,
 }
 
 /// The first report of a session.

@@ -1,6 +1,7 @@
 //! Writing and reading checkpoints. Every error of storage is retryable and names the object.
 
 mod compression;
+mod describe;
 mod format;
 mod link;
 mod mapped;

@@ -8,6 +8,7 @@ mod disk;
 mod download;
 mod intake;
 mod listing;
+mod metrics;
 mod operations;
 mod throttle;
 mod uploads;
@@ -23,6 +24,7 @@ use anyhow::Context;
 use hyper::{Method, Request, body::Incoming};
 use regrow_core::ByteRate;
 use regrow_proto::{Tls, Token, http::Port};
+use regrow_web::{HttpPort, RequestTimer};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::{
     HttpError, HttpResponse, S3Error, S3ErrorCode, S3Result,
@@ -34,7 +36,11 @@ use s3s::{
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use self::{disk::Disk, operations::Operations, throttle::Throttle, uploads::Uploads};
+pub(crate) use self::metrics::DESCRIPTION_KEY;
+pub use self::metrics::Description;
+use self::{
+    disk::Disk, metrics::Gauges, operations::Operations, throttle::Throttle, uploads::Uploads,
+};
 
 /// The access key. The secret key is the cluster's token.
 pub const ACCESS_KEY: &str = "regrow";
@@ -83,25 +89,28 @@ fn default_rate() -> ByteRate {
 }
 
 /// Serves until the process ends.
-pub fn run(config: Config) -> anyhow::Result<()> {
+pub fn run(config: Config, http: HttpPort) -> anyhow::Result<()> {
     // Spare threads wake each other for nothing, and each wake-up interrupts a task next door.
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = config.rate.0.div_ceil(RATE_PER_THREAD.0).clamp(1, cores as u64) as usize;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    runtime.worker_threads(threads).enable_all().build()?.block_on(serve(config))
+    runtime.worker_threads(threads).enable_all().build()?.block_on(serve(config, http))
 }
 
-async fn serve(config: Config) -> anyhow::Result<()> {
+async fn serve(config: Config, http: HttpPort) -> anyhow::Result<()> {
     // Each connection takes up to three descriptors, and the usual soft limit is 1,024.
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let service = Service::bind(&config).await?;
-    let Config { name, rate, .. } = config;
-    tracing::info!(name, address = %service.address(), %rate, "the durable service is ready");
-    service.serve().await;
-    Ok(())
+    tracing::info!(address = %service.address(), rate = %config.rate, "the durable service is ready");
+    let gauges = service.gauges.clone();
+    gauges.set_http(http.advertised(&service.address().to_string()));
+    tokio::select! {
+        () = service.serve() => Ok(()),
+        result = http.serve(gauges) => result,
+    }
 }
 
 /// A service that has its folder and its port.
@@ -109,6 +118,7 @@ pub struct Service {
     port: Port,
     s3: S3Service,
     uploads: Arc<Uploads>,
+    gauges: Arc<Gauges>,
 }
 
 impl Service {
@@ -125,15 +135,18 @@ impl Service {
             .with_context(|| format!("cannot listen on {}", config.listen))?;
 
         let uploads = Arc::new(Uploads::default());
+        let (writers, readers) = (Throttle::new(config.rate), Throttle::new(config.rate));
+        let gauges = Gauges::new(config, &writers, &readers);
         let mut s3 = S3ServiceBuilder::new(Operations {
             disk: Arc::new(disk),
             uploads: uploads.clone(),
-            writers: Throttle::new(config.rate),
-            readers: Throttle::new(config.rate),
+            writers,
+            readers,
+            gauges: gauges.clone(),
         });
         s3.set_auth(SimpleAuth::from_single(ACCESS_KEY, token.expose()));
         s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(body_limits()))));
-        Ok(Self { port, s3: s3.build(), uploads })
+        Ok(Self { port, s3: s3.build(), uploads, gauges })
     }
 
     /// The address that was bound.
@@ -158,6 +171,16 @@ impl Service {
 }
 
 async fn answer(s3: S3Service, request: Request<Incoming>) -> Result<HttpResponse, HttpError> {
+    let timer = RequestTimer::of_method(request.method());
+    let response = answer_in_time(s3, request).await;
+    timer.finish(response.as_ref().is_ok_and(|it| !it.status().is_server_error()));
+    response
+}
+
+async fn answer_in_time(
+    s3: S3Service,
+    request: Request<Incoming>,
+) -> Result<HttpResponse, HttpError> {
     // A throttled PUT may rightly take any time, so intake times each of its pieces instead.
     let is_put = request.method() == Method::PUT;
     let response = s3.call(request.map(s3s::Body::from));

@@ -10,6 +10,7 @@ use super::{
     disk_error, download,
     intake::Body,
     listing,
+    metrics::{DESCRIPTION_KEY, Gauges},
     throttle::Throttle,
     uploads::Uploads,
 };
@@ -23,6 +24,7 @@ pub(super) struct Operations {
     pub(super) uploads: Arc<Uploads>,
     pub(super) writers: Throttle,
     pub(super) readers: Throttle,
+    pub(super) gauges: Arc<Gauges>,
 }
 
 impl Operations {
@@ -84,6 +86,9 @@ impl S3 for Operations {
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
         let GetObjectInput { bucket, key, range, if_match, .. } = request.input;
+        if key == DESCRIPTION_KEY {
+            return Ok(S3Response::new(self.gauges.description()));
+        }
         let (object, stored) = self.on_disk(|disk| disk.open_object(&Name { bucket, key })).await?;
         if matches!(if_match, Some(ETagCondition::ETag(wanted)) if wanted != stored.etag()) {
             return Err(s3_error!(PreconditionFailed));

@@ -3,7 +3,13 @@
 //! Each turn books the next free moments of an imaginary link, so a late wake-up costs nothing.
 //! journal/durable-service.md says why this is not a library's bucket.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use regrow_core::{ByteCount, ByteRate};
@@ -24,12 +30,22 @@ pub(super) struct Throttle {
     first_beat: Instant,
     /// When the link will have carried all that has been booked.
     booked_until: Arc<Mutex<Instant>>,
+    bytes_passed: Arc<AtomicU64>,
 }
 
 impl Throttle {
     pub(super) fn new(rate: ByteRate) -> Self {
         let now = Instant::now();
-        Self { rate, first_beat: now, booked_until: Arc::new(Mutex::new(now)) }
+        Self {
+            rate,
+            first_beat: now,
+            booked_until: Arc::new(Mutex::new(now)),
+            bytes_passed: Arc::default(),
+        }
+    }
+
+    pub(super) fn passed(&self) -> ByteCount {
+        ByteCount(self.bytes_passed.load(Ordering::Relaxed))
     }
 
     /// The most that one user takes before the next has its turn.
@@ -46,6 +62,7 @@ impl Throttle {
             if !wait.is_zero() {
                 tokio::time::sleep_until(self.beat_after(now + wait)).await;
             }
+            self.bytes_passed.fetch_add(turn as u64, Ordering::Relaxed);
             bytes -= turn;
         }
     }

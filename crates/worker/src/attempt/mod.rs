@@ -168,6 +168,7 @@ impl Attempt {
         if let Some(trace) = &worker.attempts.trace {
             trace.record(&worker.config.name, spec, &outcome, timings);
         }
+        worker.activity.on_attempt_end(&outcome);
         if !matches!(outcome, Outcome::Succeeded(_)) {
             tracing::info!(task = %spec.attempt.task, ?outcome, "an attempt did not succeed");
         }

@@ -77,6 +77,7 @@ impl Server {
         while sent < file.content.size.0 {
             let landed = next(&mut progress, |now| (now.landed > sent).then_some(now.landed)).await;
             let landed = landed.ok_or(io::ErrorKind::UnexpectedEof)?;
+            self.worker.activity.on_served(crate::metrics::Way::Sent, landed - sent);
             caller.send_range(&opened, sent..landed).await?;
             sent = landed;
         }

@@ -12,6 +12,7 @@ use regrow_proto::{
     WIRE_VERSION,
     data::{DataReply, DataRequest, Greeting, REQUEST_BYTES_MAX, read_frame, write_frame},
 };
+use regrow_web::RequestTimer;
 use tokio::{
     io::{AsyncWriteExt, BufReader},
     sync::{Semaphore, SemaphorePermit},
@@ -48,7 +49,13 @@ pub(crate) struct Server {
 }
 
 /// One caller.
-struct Connection<S>(BufReader<S>);
+struct Connection<S>(BufReader<S>, Replied);
+
+/// Whether the last reply was a success.
+#[derive(Default)]
+struct Replied {
+    is_ok: bool,
+}
 
 impl Server {
     pub(crate) fn new(worker: Arc<Worker>) -> Arc<Self> {
@@ -74,7 +81,10 @@ impl Server {
             let server = self.clone();
             tokio::spawn(async move {
                 let Ok(socket) = handshake.await else { return };
-                let mut caller = Connection(BufReader::with_capacity(REQUEST_BUFFER_BYTES, socket));
+                let mut caller = Connection(
+                    BufReader::with_capacity(REQUEST_BUFFER_BYTES, socket),
+                    Replied::default(),
+                );
                 if let Err(error) = server.converse(&mut caller).await {
                     tracing::trace!(%error, "a data connection ended");
                 }
@@ -89,7 +99,10 @@ impl Server {
             return caller.turn_away(error).await;
         }
         loop {
-            match timeout(IDLE_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX)).await?? {
+            let request =
+                timeout(IDLE_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX)).await??;
+            let timer = RequestTimer::start(crate::metrics::kind_of(&request));
+            match request {
                 DataRequest::Read { file, chunks, with_digests, checkpoint } => {
                     self.read(caller, file, chunks, with_digests, checkpoint).await?;
                 }
@@ -101,10 +114,14 @@ impl Server {
                     // Boxed, so that an idle connection is not as large as an upload.
                     match Box::pin(self.put(caller, file, object, keep)).await {
                         Ok(stored) => caller.reply(Ok(stored)).await?,
-                        Err(error) => return caller.turn_away(error).await,
+                        Err(error) => {
+                            timer.finish(false);
+                            return caller.turn_away(error).await;
+                        }
                     }
                 }
             }
+            timer.finish(caller.1.is_ok);
         }
     }
 
@@ -132,6 +149,7 @@ impl Server {
 
 impl<S: Socket> Connection<S> {
     async fn reply(&mut self, reply: Result<DataReply>) -> io::Result<()> {
+        self.1.is_ok = reply.is_ok();
         timeout(STALL_DEADLINE, write_frame(&mut self.0, &reply)).await?
     }
 

@@ -7,6 +7,7 @@ use regrow_core::{CHUNK_SIZE, Checkpoint, ChunkDigests, ErrorKind, FileRef, Resu
 use regrow_proto::data::DataReply;
 
 use super::{Connection, Server, Socket};
+use crate::metrics::Way;
 
 impl Server {
     pub(super) async fn read<S: Socket>(
@@ -27,7 +28,9 @@ impl Server {
             (Ok((opened, digests)), _) => {
                 caller.reply(Ok(chunks_reply(&digests, with_digests))).await?;
                 let offset = |chunk: u64| (chunk * CHUNK_SIZE as u64).min(size);
-                caller.send_range(&opened, offset(chunks.start)..offset(chunks.end)).await
+                let bytes = offset(chunks.start)..offset(chunks.end);
+                self.worker.activity.on_served(Way::Sent, bytes.end - bytes.start);
+                caller.send_range(&opened, bytes).await
             }
             (Err(_), Some(checkpoint)) => {
                 Box::pin(self.relay(caller, file, chunks, with_digests, checkpoint)).await
@@ -48,6 +51,7 @@ impl Server {
         match self.open(file) {
             Ok((opened, digests)) => {
                 caller.reply(Ok(DataReply::Descriptor((*digests).clone()))).await?;
+                self.worker.activity.on_served(Way::Mapped, file.content.size.0);
                 caller.send_descriptor(&opened).await
             }
             Err(error) => caller.reply(Err(error)).await,
@@ -86,6 +90,7 @@ impl Server {
         let mut chunks = reader.read_chunks(chunks);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(io::Error::other)?;
+            self.worker.activity.on_served(Way::Relayed, chunk.len() as u64);
             caller.send(&chunk).await?;
         }
         Ok(())

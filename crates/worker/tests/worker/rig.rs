@@ -36,7 +36,8 @@ extern "C" fn become_worker_if_asked(_: c_int, arguments: *const *const c_char) 
     // SAFETY: glibc passes `argv`, and a test always has a name.
     if unsafe { CStr::from_ptr(*arguments) } == WORKER_NAME {
         let config = serde_json::from_str(&std::env::var(CONFIG_VARIABLE).unwrap()).unwrap();
-        let result = regrow_worker::run(config).inspect_err(|error| eprintln!("{error:#}"));
+        let result = regrow_worker::run(config, Default::default())
+            .inspect_err(|error| eprintln!("{error:#}"));
         std::process::exit(result.is_err().into());
     }
 }

@@ -180,6 +180,7 @@ impl Leader {
                 Report::Hello(_)
                 | Report::Memory { .. }
                 | Report::Objects(_)
+                | Report::Addresses(_)
                 | Report::WrongStorage { .. } => {}
             }
         }
