@@ -286,6 +286,9 @@ fn is_change(request: &Request) -> bool {
         Request::Remove { .. }
             | Request::RemovePrefix { .. }
             | Request::CommitUpload { .. }
+            | Request::MarkFolder { .. }
+            | Request::SetBucket { .. }
+            | Request::RemoveBucket { .. }
             | Request::AddRecipe { .. }
             | Request::Submit { .. }
             | Request::CancelJob { .. }

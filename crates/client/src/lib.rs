@@ -25,6 +25,7 @@ pub mod data;
 mod download;
 mod job_file;
 mod jobs;
+mod namespace;
 mod program;
 mod queries;
 mod read;

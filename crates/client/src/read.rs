@@ -106,6 +106,11 @@ impl File {
         self.content().size
     }
 
+    /// Whether its path is known to name another file now.
+    async fn was_overwritten(&self) -> bool {
+        self.0.client.stat(self.path()).await.is_ok_and(|now| now.id != self.id())
+    }
+
     /// Whether reads now come from a mapping of a local worker's memory.
     pub fn is_mapped(&self) -> bool {
         self.0.known.lock().mapping.is_some()
@@ -354,6 +359,10 @@ impl Reader {
             }
             Ok(other) => return Err(unexpected(&other)),
             Err(error) if error.is_retryable() => trouble.last = error,
+            Err(error) if error.kind == ErrorKind::NotFound && handle.was_overwritten().await => {
+                let why = format!("{path} was overwritten while it was being read; open it again");
+                return Err(ErrorKind::TryAgain.because(why));
+            }
             Err(error) => return Err(in_context(error)),
         }
         Ok(())

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use regrow_core::{
-    ByteCount, ContentHash, Error, ErrorKind, FileInfo, FilePath, Request, Response, Result,
-    UploadTicket,
+    ByteCount, ContentHash, Error, ErrorKind, FileInfo, FilePath, Precondition, Request, Response,
+    Result, UploadTicket,
 };
 use regrow_proto::data::PIECE_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncSeekExt};
@@ -32,13 +32,25 @@ pub(crate) struct Put<'a> {
     size: Option<ByteCount>,
     /// Nothing is committed unless the bytes have this hash.
     hash: Option<ContentHash>,
+    only_if: Precondition,
     taken: ByteCount,
 }
 
 impl Client {
-    /// Saves `bytes` as a new file, which is durable when this returns.
+    /// Saves `bytes` as a new file, which is durable when this returns. A path that exists is
+    /// refused, unless its bucket allows overwrites: see [`Self::set_bucket`].
     pub async fn put_bytes(&self, bytes: &[u8], path: &FilePath) -> Result<FileInfo> {
-        self.put(Put::of_bytes(bytes, path), |_| {}).await
+        self.put_bytes_if(bytes, path, Precondition::Always).await
+    }
+
+    /// As [`Self::put_bytes`], if the leader finds `only_if` to hold as it commits the file.
+    pub async fn put_bytes_if(
+        &self,
+        bytes: &[u8],
+        path: &FilePath,
+        only_if: Precondition,
+    ) -> Result<FileInfo> {
+        self.put(Put { only_if, ..Put::of_bytes(bytes, path) }, |_| {}).await
     }
 
     /// Saves a local file of any size. A pipe or a device is read as a stream.
@@ -63,6 +75,17 @@ impl Client {
         self.put(Put::new(Origin::Stream(&mut stream), size, path), progress).await
     }
 
+    /// As [`Self::put_stream`], if the leader finds `only_if` to hold as it commits the file.
+    pub async fn put_stream_if(
+        &self,
+        mut stream: impl AsyncRead + Send + Unpin,
+        size: Option<ByteCount>,
+        path: &FilePath,
+        only_if: Precondition,
+    ) -> Result<FileInfo> {
+        self.put(Put { only_if, ..Put::new(Origin::Stream(&mut stream), size, path) }, |_| {}).await
+    }
+
     pub(crate) async fn put(
         &self,
         mut put: Put<'_>,
@@ -76,7 +99,7 @@ impl Client {
         let mut retry = None;
         let mut tries = 0;
         loop {
-            let ticket = self.begin_upload(put.path, put.size).await?;
+            let ticket = self.begin_upload(put.path, put.size, put.only_if).await?;
             let error = match self.send(&mut put, &ticket, &mut progress).await {
                 // Without an answer the file may be saved, and starting over would find it there.
                 Ok(commit) => match self.ask(&commit).await? {
@@ -101,9 +124,14 @@ impl Client {
         }
     }
 
-    async fn begin_upload(&self, path: &FilePath, size: Option<ByteCount>) -> Result<UploadTicket> {
+    async fn begin_upload(
+        &self,
+        path: &FilePath,
+        size: Option<ByteCount>,
+        only_if: Precondition,
+    ) -> Result<UploadTicket> {
         let host = self.host.as_deref().unwrap_or_default().to_owned();
-        match self.call(Request::BeginUpload { path: path.clone(), size, host }).await? {
+        match self.call(Request::BeginUpload { path: path.clone(), size, host, only_if }).await? {
             Response::Upload(ticket) => Ok(ticket),
             other => Err(unexpected(&other)),
         }
@@ -143,13 +171,21 @@ impl Client {
             path: put.path.clone(),
             content,
             checkpoint,
+            only_if: put.only_if,
         })
     }
 }
 
 impl<'a> Put<'a> {
     fn new(origin: Origin<'a>, size: Option<ByteCount>, path: &'a FilePath) -> Self {
-        Self { path, origin, size, hash: None, taken: ByteCount::ZERO }
+        Self {
+            path,
+            origin,
+            size,
+            hash: None,
+            only_if: Precondition::Always,
+            taken: ByteCount::ZERO,
+        }
     }
 
     pub(crate) fn of_bytes(bytes: &'a [u8], path: &'a FilePath) -> Self {

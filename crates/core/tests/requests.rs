@@ -104,7 +104,15 @@ fn no_upload_goes_to_a_worker_that_may_still_write_for_another_cluster() {
         let hello = Hello { worker, cluster, running: vec![], finished: vec![] };
         core.handle(Duration::ZERO, Event::Report(session, Report::Hello(Box::new(hello))));
         let path = "/bucket/key".parse().unwrap();
-        ask(&mut core, Request::BeginUpload { path, size: None, host: String::new() })
+        ask(
+            &mut core,
+            Request::BeginUpload {
+                path,
+                size: None,
+                host: String::new(),
+                only_if: Default::default(),
+            },
+        )
     };
     assert!(begin_after_hello(SessionId(1), ClusterId(2)).unwrap_err().is_retryable());
     begin_after_hello(SessionId(2), CLUSTER).unwrap();

@@ -59,12 +59,23 @@ impl World {
 
     /// Writes a file of this size, when nothing is broken.
     pub fn write(&mut self, at: &str, size: ByteCount) -> Result<Content> {
-        let begin = Request::BeginUpload { path: path(at), size: Some(size), host: String::new() };
+        let begin = Request::BeginUpload {
+            path: path(at),
+            size: Some(size),
+            host: String::new(),
+            only_if: Default::default(),
+        };
         let Response::Upload(ticket) = self.ask(&begin)? else { panic!("no ticket for {at}") };
         let token = self.token();
         let content = Content { size, digest: Digest(token.0.to_be_bytes()) };
         let checkpoint = self.put(&ticket, content).expect("the ticket's worker can be reached");
-        self.ask(&Request::CommitUpload { token, path: path(at), content, checkpoint })?;
+        self.ask(&Request::CommitUpload {
+            token,
+            path: path(at),
+            content,
+            checkpoint,
+            only_if: Default::default(),
+        })?;
         Ok(content)
     }
 

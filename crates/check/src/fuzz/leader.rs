@@ -165,9 +165,10 @@ impl<'a> World<'a> {
                     self.due.extend(report.map(|report| Event::Report(session, report)));
                 }
                 Action::Reply(_, Ok(Response::Upload(ticket))) => {
-                    let (token, path, content, checkpoint) = self.made_up();
+                    let (token, path, content, checkpoint, only_if) = self.made_up();
                     let checkpoint = Checkpoint { object: ticket.object, ..checkpoint };
-                    let commit = Request::CommitUpload { token, path, content, checkpoint };
+                    let commit =
+                        Request::CommitUpload { token, path, content, checkpoint, only_if };
                     self.numbers += 1;
                     self.due.push_back(Event::Request(RequestId(self.numbers), Box::new(commit)));
                 }

@@ -116,7 +116,8 @@ async fn a_listing_goes_on_past_an_empty_page() {
             Some("a") => (0, Some("b".into())),
             _ => (1, None),
         };
-        let items = vec![Entry { path: path(), size: ByteCount(1) }; count];
+        let (digest, saved) = (regrow_core::Digest([0; 16]), Default::default());
+        let items = vec![Entry { path: path(), size: ByteCount(1), digest, saved }; count];
         Ok(Response::Entries(Page { items, next }))
     })
     .await;

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, pin::Pin, time::Duration};
 
 use anyhow::Context;
 use futures::future::OptionFuture;
-use regrow_core::{Action, Batch, Command, Core, Epoch, Event, policy};
+use regrow_core::{Action, Batch, Command, Core, Epoch, Event, WallTime, policy};
 use tokio::{sync::mpsc, time::Instant};
 
 use super::{
@@ -168,6 +168,8 @@ impl<'a> Office<'a> {
         let passed = self.clock_read - before;
         self.elapsed += passed.min(step_max);
         self.core.skip_time(passed.saturating_sub(step_max));
+        let since_1970 = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.core.set_wall_time(WallTime { unix_millis: since_1970.as_millis() as u64 });
     }
 
     fn tick(&mut self, is_listening: bool) -> Result<(), Deposed> {

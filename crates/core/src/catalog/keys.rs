@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use super::records::*;
 use crate::{
     ContentHash, Epoch, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response, StageId,
-    StorageMark, TaskId,
+    StorageMark, TaskId, WallTime,
 };
 
 /// The key of a record of type `T`, or a prefix of such keys.
@@ -60,6 +60,16 @@ pub(crate) fn name(path: &str) -> Key<NameRecord> {
 /// The folder whose parts' paths start with `stem`, which ends with [`PART_PREFIX`].
 pub(crate) fn folder(stem: &str) -> Key<FolderRecord> {
     Key::new(b'F', &[stem.as_bytes()])
+}
+
+/// When the folder, whose path ends with a slash here, was given its marker.
+pub(crate) fn marker(folder: &str) -> Key<WallTime> {
+    Key::new(b'M', &[folder.as_bytes()])
+}
+
+/// The bucket whose paths start with `prefix`, so that buckets sort as their paths do.
+pub(crate) fn bucket(prefix: &str) -> Key<BucketRecord> {
+    Key::new(b'B', &[prefix.as_bytes()])
 }
 
 pub(crate) fn recipe(id: RecipeId) -> Key<RecipeRecord> {

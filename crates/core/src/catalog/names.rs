@@ -111,7 +111,8 @@ impl Catalog {
                 let StagePart::Task { index } = StagePart::of(&key) else { continue };
                 let saved = (0..).zip(record.outputs).map(|(output, content)| NameRecord {
                     file: FileId { stage: folder.stage, task: index, output },
-                    size: content.size,
+                    content,
+                    saved: folder.saved,
                 });
                 let wanted = saved.filter(|name| (first..=last).contains(&name.file));
                 named.extend(wanted.filter(|name| !removed.contains(&name.file)));

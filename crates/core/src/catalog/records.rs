@@ -5,13 +5,13 @@ use std::{fmt::Write, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ByteCount, Checkpoint, ClusterId, Content, ContentHash, FileId, FilePath, Incarnation, JobId,
-    JobState, Keep, Limits, Moment, Naming, Recipe, RecipeId, Seed, Settings, StageId, StageInfo,
+    Checkpoint, ClusterId, Content, ContentHash, FileId, FilePath, Incarnation, JobId, JobState,
+    Keep, Limits, Moment, Naming, Recipe, RecipeId, Seed, Settings, StageId, StageInfo, WallTime,
     WorkerInfo, graph::Edge,
 };
 
 /// The version of the records and their keys.
-pub(crate) const FORMAT: u32 = 3;
+pub(crate) const FORMAT: u32 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ClusterRecord {
@@ -28,11 +28,19 @@ pub(crate) struct Counters {
     pub(crate) now: Moment,
 }
 
-/// What a path names. The size is here so that a listing reads no other table.
+/// What a path names. All but the id is here so that a listing reads no other table.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct NameRecord {
     pub(crate) file: FileId,
-    pub(crate) size: ByteCount,
+    pub(crate) content: Content,
+    pub(crate) saved: WallTime,
+}
+
+/// A bucket that was created, rather than one that only has paths.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct BucketRecord {
+    pub(crate) created: WallTime,
+    pub(crate) allows_overwrite: bool,
 }
 
 /// Stands for the [`NameRecord`]s of all a stage's parts. It exists while any of them has its path.
@@ -41,6 +49,8 @@ pub(crate) struct FolderRecord {
     pub(crate) stage: StageId,
     pub(crate) tasks: u32,
     pub(crate) outputs: u32,
+    /// When the first of them was saved.
+    pub(crate) saved: WallTime,
 }
 
 /// For each of [`OBJECTS_PER_RECORD`] objects that has checkpoints which are still needed: its place

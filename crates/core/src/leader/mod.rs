@@ -4,6 +4,7 @@
 //! [`Core::take_batch`], from work lists, so no decision recurses and each is made once for a
 //! whole batch of events.
 
+mod buckets;
 mod checkpointer;
 mod collector;
 mod commit;
@@ -18,6 +19,7 @@ mod inventory;
 mod jobs;
 mod lanes;
 mod link;
+mod listing;
 mod namespace;
 mod outgoing;
 mod placement;
@@ -40,7 +42,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use crate::{
     Action, Batch, ClusterId, Command, Epoch, Event, Fact, FileId, JobId, Moment, RequestId,
-    SessionId, Settings, StageId, Store, TaskId, Totals, Write,
+    SessionId, Settings, StageId, Store, TaskId, Totals, WallTime, Write,
     catalog::{self, Catalog, ClusterRecord, Counters, keys},
     graph::Graph,
     policy::CutPolicy,
@@ -62,6 +64,7 @@ pub struct Core {
     now: Moment,
     /// How far `now` has fallen behind real time. Workers' tasks went on meanwhile.
     skipped: Duration,
+    wall_time: WallTime,
     /// Numbers the attempts, objects and timers of this epoch.
     sequence: u64,
     catalog: Catalog,
@@ -138,6 +141,7 @@ impl Core {
             sequence: 0,
             started: now,
             skipped: Duration::ZERO,
+            wall_time: WallTime::default(),
             now,
             cluster,
             epoch,
@@ -167,6 +171,11 @@ impl Core {
     /// So much time has passed that `elapsed` leaves out, and always will.
     pub fn skip_time(&mut self, gap: Duration) {
         self.skipped += gap;
+    }
+
+    /// Says what time of day it is, for the paths that are saved from now on.
+    pub fn set_wall_time(&mut self, time: WallTime) {
+        self.wall_time = time;
     }
 
     /// Makes the decisions that are best made once for many events, and gives all the output

@@ -1,12 +1,8 @@
-//! Paths: looking them up, listing them, claiming them for a job's outputs, and removing them.
+//! Paths: looking them up, claiming them for a job's outputs, and removing them.
 
-use super::{
-    Core,
-    requests::{page, page_size},
-};
+use super::{Core, requests::page_size};
 use crate::{
-    Entry, Error, ErrorKind, FileId, FileInfo, FilePath, Naming, Page, Response, Result, StageId,
-    TaskId,
+    Error, ErrorKind, FileId, FileInfo, FilePath, Naming, Response, Result, StageId, TaskId,
     catalog::{FolderRecord, Name, NameRecord, PART_PREFIX, keys},
 };
 
@@ -98,7 +94,7 @@ impl Core {
         self.file_at(path.as_str()).ok_or_else(|| self.not_found(path))
     }
 
-    fn file_at(&mut self, path: &str) -> Option<FileId> {
+    pub(super) fn file_at(&mut self, path: &str) -> Option<FileId> {
         let file = self.catalog.candidate_for(path)?;
         assert!(self.load(file.stage), "{path} names {file}, whose stage was collected");
         let is_named = self.graph.file(file)?.is_named;
@@ -109,7 +105,7 @@ impl Core {
         self.jobs.claims.rival_of(&Claim::Path(path.to_string()))
     }
 
-    fn not_found(&self, path: &FilePath) -> Error {
+    pub(super) fn not_found(&self, path: &FilePath) -> Error {
         ErrorKind::NotFound.because(match self.writer_of(path) {
             Some(stage) => {
                 format!("{path} does not exist yet: {} has not saved it", self.describe(stage))
@@ -120,16 +116,20 @@ impl Core {
 
     /// Refuses a claim on a path that exists, or that a running job will write.
     pub(super) fn check_free(&mut self, claim: &Claim) -> Result<()> {
-        let (text, taken) = match claim {
-            Claim::Path(path) => (path, self.file_at(path).map(|_| path.clone())),
-            Claim::Prefix(prefix) => {
-                (prefix, self.names(prefix, None, 1).pop().map(|(path, _)| path))
-            }
+        let taken = match claim {
+            Claim::Path(path) => self.file_at(path).map(|_| path.clone()),
+            Claim::Prefix(prefix) => self.names(prefix, None, 1).pop().map(|(path, _)| path),
         };
         if let Some(path) = taken {
             let why = format!("{path} already exists; remove it first, or choose another path");
             return Err(ErrorKind::Exists.because(why));
         }
+        self.check_unclaimed(claim)
+    }
+
+    /// Refuses a claim on a path that a running job will write.
+    pub(super) fn check_unclaimed(&self, claim: &Claim) -> Result<()> {
+        let (Claim::Path(text) | Claim::Prefix(text)) = claim;
         match self.jobs.claims.rival_of(claim) {
             None => Ok(()),
             Some(stage) => Err(ErrorKind::Exists.because(format!(
@@ -142,19 +142,6 @@ impl Core {
     pub(super) fn names(&mut self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<Name> {
         self.graph.save_fates(&mut self.catalog);
         self.catalog.names(prefix, after, limit)
-    }
-
-    pub(super) fn list(&mut self, prefix: &str, after: Option<&str>, limit: u32) -> Page<Entry> {
-        let entry = |(path, record): Name| Entry {
-            path: path.try_into().expect("only paths are names"),
-            size: record.size,
-        };
-        let entries = self.names(prefix, after, page_size(limit)).into_iter().map(entry).collect();
-        let mut page = page(entries, limit, |entry| entry.path.to_string());
-        if !is_internal(prefix) {
-            page.items.retain(|entry| !entry.path.is_internal());
-        }
-        page
     }
 
     pub(super) fn file_info(&self, id: FileId) -> FileInfo {
@@ -194,23 +181,24 @@ impl Core {
             self.load(file.stage);
             self.remove_name(*file);
         }
-        Ok(Response::Removed { count: names.len() as u32, more: names.len() == page_size(limit) })
+        let more = names.len() == page_size(limit) || self.remove_markers(prefix, page_size(limit));
+        Ok(Response::Removed { count: names.len() as u32, more })
     }
 
     /// Gives the outputs of a task that has just been saved their paths, if its stage has paths.
     pub(super) fn add_names(&mut self, task: TaskId) {
         let stage = &self.graph[task.stage];
-        let (tasks, outputs) = (stage.plan.tasks, stage.plan.outputs);
+        let (tasks, outputs, saved) = (stage.plan.tasks, stage.plan.outputs, self.wall_time);
         if let Some(folder) = stage.plan.recorded_folder() {
             if stage.tally.named == u64::from(outputs) {
-                let record = FolderRecord { stage: task.stage, tasks, outputs };
+                let record = FolderRecord { stage: task.stage, tasks, outputs, saved };
                 self.catalog.put(keys::folder(&format!("{folder}{PART_PREFIX}")), &record);
             }
             return self.removals.on_new_paths(folder);
         }
         for file in (0..outputs).map(|output| task.output(output)) {
             let Some(path) = stage.plan.path_of(file) else { return };
-            let record = NameRecord { file, size: self.graph[file].content.size };
+            let record = NameRecord { file, content: self.graph[file].content, saved };
             self.catalog.put(keys::name(&path), &record);
             self.removals.on_new_paths(&path);
         }

@@ -51,9 +51,11 @@ impl Core {
             Request::RemovePrefix { token, prefix, limit } => {
                 self.once(token, |core| core.remove_prefix(&prefix, limit))?
             }
-            Request::BeginUpload { path, size, host } => self.begin_upload(&path, size, &host)?,
-            Request::CommitUpload { token, path, content, checkpoint } => {
-                self.once(token, |core| core.commit_upload(path, content, checkpoint))?
+            Request::BeginUpload { path, size, host, only_if } => {
+                self.begin_upload(&path, size, &host, only_if)?
+            }
+            Request::CommitUpload { token, path, content, checkpoint, only_if } => {
+                self.once(token, |core| core.commit_upload(path, content, checkpoint, only_if))?
             }
             Request::AddRecipe { token, name, recipe } => {
                 self.once(token, |core| core.add_recipe(name, recipe))?
@@ -69,6 +71,20 @@ impl Core {
             Request::ListObjects { after } => self.list_objects(after.as_deref())?,
             Request::ShowStorage => self.show_storage(),
             Request::ClaimStorage { mark, replaces } => self.claim_storage(mark, replaces)?,
+            Request::Browse { prefix, delimiter, after, limit } => {
+                Response::Listing(self.browse(&prefix, &delimiter, after, limit))
+            }
+            Request::MarkFolder { token, folder, is_marked } => {
+                self.once(token, |core| core.mark_folder(&folder, is_marked))?
+            }
+            Request::ShowBucket { bucket } => Response::Bucket(self.show_bucket(bucket)?),
+            Request::ListBuckets { after } => Response::Buckets(self.list_buckets(after)),
+            Request::SetBucket { token, bucket, allows_overwrite } => {
+                self.once(token, |core| Ok(core.set_bucket(bucket, allows_overwrite)))?
+            }
+            Request::RemoveBucket { token, bucket } => {
+                self.once(token, |core| core.remove_bucket(bucket))?
+            }
             Request::Status => Response::Status(Box::new(self.status())),
         };
         Ok(Some(response))

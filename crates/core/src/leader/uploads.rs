@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Core, Timer, namespace::Claim};
 use crate::{
     ByteCount, Checkpoint, Command, Content, ErrorKind, FileId, FilePath, FileRef, Keep, Naming,
-    ObjectId, Response, Result, SessionId, StageId, TaskId, UploadTicket,
+    ObjectId, Precondition, Response, Result, SessionId, StageId, TaskId, UploadTicket,
     catalog::{StagePlan, StageStatus, TaskRecord, TicketRecord, keys},
     graph::Stage,
 };
@@ -26,8 +26,9 @@ impl Core {
         path: &FilePath,
         size: Option<ByteCount>,
         host: &str,
+        only_if: Precondition,
     ) -> Result<Response> {
-        self.check_free(&Claim::Path(path.to_string()))?;
+        self.check_writable(path, only_if)?;
         let object = ObjectId { epoch: self.epoch, sequence: self.next_sequence() };
         let worker = self.workers.any_near(host, size.unwrap_or_default()).ok_or_else(|| {
             ErrorKind::TryAgain.because(format!("no worker is up to receive {path}; start one"))
@@ -40,6 +41,29 @@ impl Core {
         let file = FileId { stage, task: 0, output: 0 };
         let worker = self.workers[worker].info.peer.clone();
         Ok(Response::Upload(UploadTicket { file, object, worker }))
+    }
+
+    /// Refuses an upload that may not have this path now. Gives the file that it would take it from.
+    fn check_writable(&mut self, path: &FilePath, only_if: Precondition) -> Result<Option<FileId>> {
+        let old = self.file_at(path.as_str());
+        let refusal = match (old.map(|old| self.graph[old].content.digest), only_if) {
+            (None, Precondition::Always | Precondition::Absent) => None,
+            (None, _) => return Err(self.not_found(path)),
+            (Some(_), Precondition::Absent) => Some("already exists; choose another path".into()),
+            (Some(digest), Precondition::Matches(expected)) if digest != expected => {
+                Some("has changed since it was read; read it again".into())
+            }
+            (Some(_), _) if self.allows_overwrite(path) => None,
+            (Some(_), _) => Some(format!(
+                "already exists; remove it first, choose another path, or allow overwrites with \
+                 `regrow bucket set {} --overwrite allow`",
+                path.bucket()
+            )),
+        };
+        if let Some(why) = refusal {
+            return Err(ErrorKind::Exists.because(format!("{path} {why}")));
+        }
+        self.check_unclaimed(&Claim::Path(path.to_string())).map(|()| old)
     }
 
     /// Keeps a copy if it is of an upload that may yet be committed, and says whether it did.
@@ -61,6 +85,7 @@ impl Core {
         path: FilePath,
         content: Content,
         checkpoint: Checkpoint,
+        only_if: Precondition,
     ) -> Result<Response> {
         let ticket = keys::ticket(checkpoint.object);
         let Some(TicketRecord { stage, expires }) = self.catalog.get(&ticket) else {
@@ -68,10 +93,16 @@ impl Core {
             return Err(ErrorKind::TryAgain.because(why));
         };
         self.catalog.delete_early(ticket, expires);
-        if let Err(error) = self.check_free(&Claim::Path(path.to_string())) {
+        let replaced = self.check_writable(&path, only_if).inspect_err(|_| {
             self.collector.delete_object(checkpoint.object);
             self.abandon_upload(stage);
-            return Err(error);
+        })?;
+        // Both names change in one batch, so the path never names nothing. Lineage holds ids, so
+        // whatever was made from the old file is still regrown from that (rule 3).
+        if let Some(old) = replaced {
+            let why = format!("{path} was overwritten while it was being regrown; open it again");
+            self.fail_reads(old, &ErrorKind::TryAgain.because(why));
+            self.remove_name(old);
         }
         let plan = StagePlan {
             name: String::new(),

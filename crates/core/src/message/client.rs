@@ -5,11 +5,12 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage, RecipeInfo, RecordedCheckpoint,
+    BucketInfo, ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage, Listed, RecipeInfo,
+    RecordedCheckpoint,
 };
 use crate::{
-    ByteCount, Checkpoint, Content, FileId, FilePath, JobId, JobSpec, ObjectId, Peer, Recipe,
-    RequestToken, Source, StorageMark,
+    BucketName, ByteCount, Checkpoint, Content, Digest, FileId, FilePath, JobId, JobSpec, ObjectId,
+    Peer, Recipe, RequestToken, Source, StorageMark,
 };
 
 /// A client's request. Each is safe to retry: one that changes something carries a token, and is
@@ -37,9 +38,15 @@ pub enum Request {
     RemovePrefix { token: RequestToken, prefix: String, limit: u32 },
     /// Starts writing a file that has no recipe, through a worker on `host` if there is one.
     /// Gives [`Response::Upload`].
-    BeginUpload { path: FilePath, size: Option<ByteCount>, host: String },
+    BeginUpload { path: FilePath, size: Option<ByteCount>, host: String, only_if: Precondition },
     /// Saves an upload that its worker has made durable. Gives [`Response::File`].
-    CommitUpload { token: RequestToken, path: FilePath, content: Content, checkpoint: Checkpoint },
+    CommitUpload {
+        token: RequestToken,
+        path: FilePath,
+        content: Content,
+        checkpoint: Checkpoint,
+        only_if: Precondition,
+    },
     /// Names a recipe. Its first task will try it. Gives [`Response::Recipe`].
     AddRecipe { token: RequestToken, name: String, recipe: Recipe },
     /// Describes the recipe with this name, or this id in hex. Gives [`Response::Recipe`].
@@ -74,6 +81,20 @@ pub enum Request {
     /// Takes the storage that holds `mark` for the cluster's, if its mark is now `replaces`.
     /// Gives [`Response::Storage`], with whichever mark it then has.
     ClaimStorage { mark: StorageMark, replaces: Option<StorageMark> },
+    /// As `List`, with markers too. The paths that have `delimiter` after `prefix` are given as one
+    /// folder, at the cost of one. An empty delimiter makes no folders. Gives [`Response::Listing`].
+    Browse { prefix: String, delimiter: String, after: Option<String>, limit: u32 },
+    /// Gives a folder a marker, or takes it away. Neither touches a file. Gives [`Response::Done`].
+    MarkFolder { token: RequestToken, folder: FilePath, is_marked: bool },
+    /// Describes a bucket. Gives [`Response::Bucket`].
+    ShowBucket { bucket: BucketName },
+    /// Buckets, in the order of their paths. Gives [`Response::Buckets`].
+    ListBuckets { after: Option<String> },
+    /// Creates a bucket if need be, and changes the settings that are given.
+    /// Gives [`Response::Bucket`].
+    SetBucket { token: RequestToken, bucket: BucketName, allows_overwrite: Option<bool> },
+    /// Removes an empty bucket, with its settings. Gives [`Response::Done`].
+    RemoveBucket { token: RequestToken, bucket: BucketName },
 }
 
 impl Request {
@@ -105,6 +126,26 @@ pub enum Response {
     Checkpoints(Page<RecordedCheckpoint>),
     Objects(Page<(ObjectId, u32)>),
     Storage(Option<StorageMark>),
+    Listing(Page<Listed>),
+    Bucket(BucketInfo),
+    Buckets(Page<BucketInfo>),
+}
+
+/// What an upload's path must name at the moment of its commit. Whatever this says, a path is
+/// pointed at a new file only in a bucket that allows overwrites.
+///
+/// If a file is there that should not be, the error is `Exists`. If none is, it is `NotFound`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Precondition {
+    /// Anything or nothing.
+    #[default]
+    Always,
+    /// Nothing.
+    Absent,
+    /// Any file.
+    Present,
+    /// A file with this digest.
+    Matches(Digest),
 }
 
 /// Part of a listing.

@@ -5,10 +5,11 @@ mod client;
 mod views;
 mod worker;
 
-pub use client::{Located, Page, Request, Response, UploadTicket};
+pub use client::{Located, Page, Precondition, Request, Response, UploadTicket};
 pub use views::{
-    CheckpointStatus, ClusterStatus, Entry, Explanation, FileInfo, JobFailure, JobInfo, JobState,
-    Lineage, LineageStage, RecipeInfo, RecordedCheckpoint, StageInfo, Totals, WorkerStatus,
+    BucketInfo, CheckpointStatus, ClusterStatus, Entry, Explanation, FileInfo, JobFailure, JobInfo,
+    JobState, Lineage, LineageStage, Listed, RecipeInfo, RecordedCheckpoint, StageInfo, Totals,
+    WorkerStatus,
 };
 pub use worker::{
     Addresses, AttemptKey, AttemptResult, Command, Follows, Hello, Input, Outcome, Purpose, Report,

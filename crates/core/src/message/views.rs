@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Addresses, WorkerInfo};
 use crate::{
-    ByteCount, ByteRate, Checkpoint, ClusterId, Content, Epoch, Error, FileId, FilePath, FileRef,
-    JobId, Recipe, RecipeId, RecipeState, Settings, StageId,
+    BucketName, ByteCount, ByteRate, Checkpoint, ClusterId, Content, Digest, Epoch, Error, FileId,
+    FilePath, FileRef, JobId, Recipe, RecipeId, RecipeState, Settings, StageId, WallTime,
 };
 
 /// One line of a listing.
@@ -17,6 +17,54 @@ pub struct Entry {
     pub path: FilePath,
     /// Its size.
     pub size: ByteCount,
+    /// Its digest.
+    pub digest: Digest,
+    /// When it was saved. The parts of a stage's folder may all have the time of the first.
+    pub saved: WallTime,
+}
+
+impl Entry {
+    /// Its size and digest.
+    pub fn content(&self) -> Content {
+        Content { size: self.size, digest: self.digest }
+    }
+}
+
+/// One line of a listing that knows of folders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listed {
+    /// A file.
+    File(Entry),
+    /// A folder's marker, which keeps it in listings while it is empty. It is not a file.
+    Marker {
+        /// The folder's path, and a slash.
+        folder: String,
+        /// When it was marked.
+        saved: WallTime,
+    },
+    /// Stands for all the paths that start with this, which ends with the delimiter.
+    Folder(String),
+}
+
+impl Listed {
+    /// What it is sorted by.
+    pub fn key(&self) -> &str {
+        match self {
+            Self::File(entry) => entry.path.as_str(),
+            Self::Marker { folder, .. } | Self::Folder(folder) => folder,
+        }
+    }
+}
+
+/// A bucket. It exists while it has a path, or from its creation until its removal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketInfo {
+    /// Its name.
+    pub name: BucketName,
+    /// When it was created, unless it only appeared with its first path.
+    pub created: Option<WallTime>,
+    /// Whether an upload to a path that exists points the path at the new file.
+    pub allows_overwrite: bool,
 }
 
 /// A saved file.

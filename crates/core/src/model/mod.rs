@@ -22,7 +22,7 @@ pub use ids::{
     StorageMark, TaskId,
 };
 pub use job::{InputSource, InputSpec, JobSpec, Keep, Mapping, Naming, RecipeRef, StageSpec};
-pub use path::{FilePath, PROGRAMS_BUCKET, RUNTIME_BUCKET};
+pub use path::{BucketName, FilePath, PROGRAMS_BUCKET, RUNTIME_BUCKET};
 pub use recipe::{BundleFile, Limits, Recipe, RecipeId, RecipeState};
 pub use settings::Settings;
-pub use units::{ByteCount, ByteRate, Moment};
+pub use units::{ByteCount, ByteRate, Moment, WallTime};

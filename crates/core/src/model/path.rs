@@ -97,6 +97,51 @@ impl fmt::Display for FilePath {
     }
 }
 
+/// The first part of a path, and not one of the store's own.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct BucketName(String);
+
+impl BucketName {
+    /// The name, with no slashes.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// What all its paths start with.
+    pub fn prefix(&self) -> String {
+        format!("/{}/", self.0)
+    }
+}
+
+impl TryFrom<String> for BucketName {
+    type Error = Error;
+
+    fn try_from(name: String) -> Result<Self> {
+        if name.contains('/') || name.starts_with('.') || flaw(&format!("/{name}/key")).is_some() {
+            return Err(ErrorKind::Invalid.because(format!(
+                "{name:.200?} is not a bucket's name: that is 1 to 63 letters, digits, `-`, `_` and \
+                 `.`, and does not start with `.`"
+            )));
+        }
+        Ok(Self(name))
+    }
+}
+
+impl FromStr for BucketName {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        name.to_owned().try_into()
+    }
+}
+
+impl fmt::Display for BucketName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -157,6 +157,20 @@ where
     }
 }
 
+/// A time of day by a leader's clock. It is shown to people and to their tools, and decides nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WallTime {
+    /// The time since the start of 1970, in UTC.
+    pub unix_millis: u64,
+}
+
+impl WallTime {
+    /// The time since the start of 1970, in UTC.
+    pub fn since_unix_epoch(self) -> Duration {
+        Duration::from_millis(self.unix_millis)
+    }
+}
+
 /// How long the cluster has had a leader, summed over all leaders. It never goes back and does not
 /// depend on any wall clock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

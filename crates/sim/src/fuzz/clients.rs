@@ -49,7 +49,12 @@ impl Run {
             0..14 => Request::Submit { token, job: self.draw_job() },
             14..22 => {
                 let path = path(&format!("{folder}/{}", self.random.random_range(0..3)));
-                Request::BeginUpload { path, size: None, host: String::new() }
+                Request::BeginUpload {
+                    path,
+                    size: None,
+                    host: String::new(),
+                    only_if: Default::default(),
+                }
             }
             22..36 => Request::List { prefix: "/".into(), after: None, limit: 1000 },
             36..64 => Request::Open { path: known?, wait },
@@ -116,7 +121,13 @@ impl Run {
                 let Some(checkpoint) = checkpoint.filter(|_| self.random.random_bool(0.9)) else {
                     return;
                 };
-                Request::CommitUpload { token, path, content, checkpoint }
+                Request::CommitUpload {
+                    token,
+                    path,
+                    content,
+                    checkpoint,
+                    only_if: Default::default(),
+                }
             }
             (_, Ok(Response::Located(located))) => match self.world.get(&located) {
                 Err(failed) if self.random.random_bool(0.8) => {

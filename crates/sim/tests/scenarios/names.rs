@@ -94,3 +94,43 @@ fn a_part_has_one_path_and_keeps_it_until_it_is_removed() {
     let (token, job) = (world.token(), regrow_core::JobSpec { name: "again".into(), stages });
     assert_eq!(world.ask(&Request::Submit { token, job }).unwrap_err().kind, ErrorKind::Exists);
 }
+
+#[test]
+fn a_listing_by_folder_is_the_flat_one_with_each_folder_given_once() {
+    let mut world = World::new(Config { is_thorough: false, ..without_cuts() });
+    let mut keys = fill(&mut world);
+    for odd in ["/b/f/a/\u{10ffff}", "/b/f/a/\u{10ffff}x", "/b/f/a0", "/b/f/a.x/y", "/c/d"] {
+        world.write(odd, MIB).unwrap();
+        keys.insert(odd.into());
+    }
+    for folder in ["/b/f", "/b/f/empty", "/b/e/deep/er"] {
+        let (token, path) = (world.token(), folder.parse().unwrap());
+        world.ask(&Request::MarkFolder { token, folder: path, is_marked: true }).unwrap();
+        keys.insert(format!("{folder}/"));
+    }
+    for prefix in ["/", "/b/", "/b/f", "/b/f/", "/b/f/part-00003", "/x/"] {
+        for (delimiter, limit) in [("/", 1), ("/", 1000), ("-", 3), ("00", 1000), ("", 7)] {
+            let (mut listed, mut after) = (Vec::new(), None);
+            loop {
+                let (prefix, delimiter) = (prefix.into(), delimiter.into());
+                let answer = world.ask(&Request::Browse { prefix, delimiter, after, limit });
+                let Ok(Response::Listing(page)) = answer else { panic!("no page: {answer:?}") };
+                listed.extend(page.items.iter().map(|item| item.key().to_owned()));
+                after = page.next;
+                if after.is_none() {
+                    break;
+                }
+            }
+            let rolled_up = |rest: &str| match rest.split_once(delimiter) {
+                Some((name, _)) if !delimiter.is_empty() => format!("{prefix}{name}{delimiter}"),
+                _ => format!("{prefix}{rest}"),
+            };
+            let expected = keys.iter().filter_map(|key| key.strip_prefix(prefix)).map(rolled_up);
+            let expected = Vec::from_iter(BTreeSet::from_iter(expected));
+            assert_eq!(listed, expected, "{prefix} by {delimiter:?} in pages of {limit}");
+        }
+    }
+    world.remove("/b/");
+    world.remove("/c/");
+    world.assert_all_is_collected();
+}
