@@ -18,7 +18,7 @@ use regrow_core::{
 use crate::{
     Client,
     client::{LONG_POLL, Retry, unexpected},
-    data::{Chunks, Read},
+    data::{Chunks, Read, verifies_on_all_cores},
 };
 
 /// How long the leader is asked to look for another copy before those that failed get another try.
@@ -65,10 +65,17 @@ impl Client {
             Response::Located(located) => located,
             other => return Err(unexpected(&other)),
         };
-        let file = located.source.file;
-        let known =
-            Mutex::new(Known { routes: self.routes(located), digests: None, mapping: None });
-        Ok(File(Arc::new(Shared { client: self.clone(), path: path.clone(), file, known })))
+        Ok(self.file(path, located.source.file, self.routes(located)))
+    }
+
+    /// The file that another client opened, whatever `path` names by now. Its first read finds it.
+    pub fn reopen(&self, path: &FilePath, file: FileRef) -> File {
+        self.file(path, file, VecDeque::new())
+    }
+
+    fn file(&self, path: &FilePath, file: FileRef, routes: VecDeque<Route>) -> File {
+        let known = Mutex::new(Known { routes, digests: None, mapping: None });
+        File(Arc::new(Shared { client: self.clone(), path: path.clone(), file, known }))
     }
 
     /// All the bytes of a file. See [`File::map`].
@@ -114,6 +121,36 @@ impl File {
     /// Whether reads now come from a mapping of a local worker's memory.
     pub fn is_mapped(&self) -> bool {
         self.0.known.lock().mapping.is_some()
+    }
+
+    /// Maps a local worker's copy now, if there is one, so that reads go on even if the file is
+    /// removed before the first of them. No byte is fetched.
+    pub async fn hold(&self) {
+        let mut reader = self.reader(..);
+        while !reader.wanted.is_empty() && !self.is_mapped() {
+            let first = self.0.known.lock().routes.front().cloned();
+            let Some(route) = first.filter(|route| route.way == Way::Map) else { return };
+            if let Err(error) = reader.start(&route, None).await {
+                reader.note_failure(&route, error);
+            }
+        }
+    }
+
+    /// As [`Self::read`], but a large range of a local copy is verified on several cores at once.
+    /// The caller's thread is one of them, and does not yield meanwhile.
+    pub async fn read_at_once(&self, range: Range<u64>) -> Result<Bytes> {
+        self.hold().await;
+        let wanted = self.reader(range).remaining();
+        let local = {
+            let known = self.0.known.lock();
+            known.mapping.clone().zip(known.digests.clone())
+        };
+        if let Some((mapping, digests)) = local
+            && verifies_on_all_cores(&mapping, &digests, ChunkDigests::covering(&wanted))
+        {
+            return Ok(mapping.slice(wanted.start as usize..wanted.end as usize));
+        }
+        self.read(wanted).await
     }
 
     /// All its bytes, verified. If a worker on this machine holds the file, they are that worker's

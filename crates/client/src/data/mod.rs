@@ -7,7 +7,9 @@ mod chunks;
 mod connection;
 mod mapping;
 mod upload;
+mod verify;
 
 pub use chunks::{Chunk, Chunks, Offer, Read};
 pub use connection::Connections;
 pub use upload::Upload;
+pub(crate) use verify::verifies_on_all_cores;
