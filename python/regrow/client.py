@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _native
+from .reader import Reader
 from .views import Entry, FileInfo, LineageStage, Status
 
 LocalPath = str | os.PathLike[str]
@@ -48,6 +49,21 @@ class Client:
         # A copy, since another thread could change anything but `bytes` during the upload.
         whole = data if isinstance(data, bytes) else memoryview(data).tobytes()
         return FileInfo(**self._native.put_bytes(path, whole))
+
+    def read(self, path: str, start: int | None = None, end: int | None = None) -> memoryview:
+        """A file's verified bytes, or their `[start:end]`, read-only. A lost file is regrown first.
+
+        If a worker on this machine holds the file, they are that worker's memory, which
+        `numpy.frombuffer` and `pyarrow.py_buffer` use without a copy. They stay the same whatever
+        becomes of the file or the worker, and take up its memory until the last view is gone.
+        """
+        file = _native.File(self._native, path)
+        start, end, _ = slice(start, end).indices(file.size)
+        return memoryview(file.buffer(start, end))
+
+    def open(self, path: str) -> Reader:
+        """Opens a file."""
+        return Reader(self, path)
 
     def get(self, path: str, local: LocalPath) -> int:
         """Copies a file to `local`, which then holds all of it or what it held before."""

@@ -3,8 +3,10 @@
 //! It blocks without the GIL, hears signals, and starts afresh after a `fork`. All that can be
 //! said in Python is said there. python/regrow/_native.pyi has its types.
 
+mod buffer;
 mod client;
 mod error;
+mod file;
 mod runtime;
 mod views;
 
@@ -14,5 +16,7 @@ use pyo3::prelude::*;
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_class::<client::Client>()?;
+    module.add_class::<buffer::Buffer>()?;
+    module.add_class::<file::File>()?;
     Ok(())
 }
