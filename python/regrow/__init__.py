@@ -15,10 +15,22 @@ from .errors import (
     TryAgain,
     Unauthorized,
 )
-from .local import LocalCluster, default_client, local_cluster
+from .jobs import Job
+from .local import LocalCluster, default_client, local_cluster, submit
+from .recipes import Input, Recipe, Stage, broadcast, gather, one_to_one, recipe, shuffle
 from .views import Entry, FileInfo, JobInfo, LineageStage, Status
 
 __all__ = [
+    "Job",
+    "submit",
+    "Input",
+    "Recipe",
+    "Stage",
+    "broadcast",
+    "gather",
+    "one_to_one",
+    "recipe",
+    "shuffle",
     "Client",
     "Entry",
     "Error",

@@ -6,6 +6,8 @@ from typing import Any
 
 from . import _native
 from .reader import Reader
+from .jobs import Job
+from .recipes import Stage
 from .views import Entry, FileInfo, LineageStage, Status
 
 LocalPath = str | os.PathLike[str]
@@ -91,6 +93,14 @@ class Client:
     def status(self) -> Status:
         """Describes the cluster."""
         return Status._of(self._native.status())
+
+    def submit(self, *stages: Stage, name: str | None = None) -> Job:
+        """Starts a job of these stages and all the stages that they read."""
+        return Job._submit(self, stages, name)
+
+    def job(self, id: int) -> Job:
+        """A job that was submitted earlier, by anyone."""
+        return Job(self, id)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _unpickle, (self.config, self._options)

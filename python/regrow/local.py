@@ -14,6 +14,8 @@ from typing import Any, Self
 from . import _binary, _interpreter
 from .client import Client, LocalPath
 from .errors import Failed
+from .jobs import Job
+from .recipes import Stage
 
 # The keeper starts the cluster, and takes it down when its standard input ends: when its owner
 # closes that or dies, even by SIGKILL. One process does both so that no death falls between them.
@@ -154,6 +156,11 @@ def local_cluster(
 def default_client() -> Client:
     """The newest open `local_cluster`, or else a client of the cluster that `Client()` finds."""
     return _running[-1] if _running else Client()
+
+
+def submit(*stages: Stage, name: str | None = None) -> Job:
+    """Starts a job of these stages and all the stages that they read, on the default cluster."""
+    return default_client().submit(*stages, name=name)
 
 
 def _kill(pid: int) -> None:

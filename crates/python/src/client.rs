@@ -103,6 +103,11 @@ impl Client {
         wait(py, entries.map_ok(|entry| (entry.path.to_string(), entry.size.0)).try_collect())
     }
 
+    fn first_path(&self, py: Python<'_>, prefix: &str) -> PyResult<Option<String>> {
+        let page = wait(py, self.connected(py)?.list_page(prefix, None, 1))?;
+        Ok(page.items.first().map(|entry| entry.path.to_string()))
+    }
+
     fn remove(&self, py: Python<'_>, path: &str) -> PyResult<()> {
         wait(py, self.connected(py)?.remove(&file_path(path)?))
     }
