@@ -61,7 +61,9 @@ def last_line(code: CodeType) -> int:
 
 def moved(code: CodeType, file: str, lines: int) -> CodeType:
     """The same code, as if it were in `file` and that many `lines` further down."""
-    constants = (moved(it, file, lines) if isinstance(it, CodeType) else it for it in code.co_consts)
+    constants = (
+        moved(it, file, lines) if isinstance(it, CodeType) else it for it in code.co_consts
+    )
     return code.replace(
         co_filename=file, co_firstlineno=code.co_firstlineno + lines, co_consts=tuple(constants)
     )

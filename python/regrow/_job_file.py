@@ -27,7 +27,9 @@ def name_stages(last: Iterable[Stage]) -> dict[Stage, str]:
             pending += unnamed[::-1]
         elif (stage := pending.pop()) not in names:
             numbered = (f"{stage.name}-{number}" for number in itertools.count(2))
-            names[stage] = next(n for n in itertools.chain([stage.name], numbered) if n not in taken)
+            names[stage] = next(
+                n for n in itertools.chain([stage.name], numbered) if n not in taken
+            )
             taken.add(names[stage])
     return names
 

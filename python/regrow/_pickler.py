@@ -4,6 +4,7 @@ Functions of the script or of the recipe's own module are stored one by one, sin
 script would run it. Any other module is imported by the task. journal/python-recipes.md says why.
 """
 
+import builtins
 import functools
 import io
 import linecache
@@ -14,7 +15,7 @@ import sys
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from types import CellType, CodeType, FunctionType, ModuleType
+from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
 import cloudpickle
@@ -138,6 +139,12 @@ class Pickler(pickle._Pickler):
             return self._module(value)
         if isinstance(value, functools._lru_cache_wrapper) and self._is_by_value(value):
             return _task.cached, (value.__wrapped__, value.cache_parameters())
+        if kind in (MethodType, BuiltinMethodType):
+            # `from random import random` must not store the state of this process's generator.
+            home = sys.modules.get(type(value.__self__).__module__)
+            is_exported = home and vars(home).get(value.__name__) is value
+            if is_exported and home is not builtins and _is_importable(vars(home)):
+                return getattr, (home, value.__name__)
         if hasattr(kind, "_stored_as"):
             return _task.same, (value._stored_as(),)
         if kind.__module__ in ("regrow.client", "regrow.local"):

@@ -5,8 +5,8 @@ from pathlib import Path
 from typing import Any
 
 from . import _native
-from .reader import Reader
 from .jobs import Job
+from .reader import Reader
 from .recipes import Stage
 from .views import Entry, FileInfo, LineageStage, Status
 

@@ -32,7 +32,9 @@ class Job:
     @staticmethod
     def _submit(client: "Client", stages: tuple[Stage, ...], name: str | None) -> "Job":
         if not stages or not all(isinstance(stage, Stage) for stage in stages):
-            raise TypeError(f"submit takes one or more stages, as from `f.stage(...)`; not {stages}")
+            raise TypeError(
+                f"submit takes one or more stages, as from `f.stage(...)`; not {stages}"
+            )
         names = _job_file.name_stages(stages)
         name = name or stages[-1].name
         with tempfile.TemporaryDirectory(prefix="regrow-job-") as folder:
@@ -77,7 +79,9 @@ class Job:
             raise JobCancelled(f"job {self.id} was cancelled")
         if not job.has_ended:
             why = f" ({job.waiting_for})" if job.waiting_for else ""
-            raise TryAgain(f"job {self.id} has not ended{why}. It goes on: wait again, or cancel it")
+            raise TryAgain(
+                f"job {self.id} has not ended{why}. It goes on: wait again, or cancel it"
+            )
         return job
 
     def cancel(self) -> JobInfo:

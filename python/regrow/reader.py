@@ -68,7 +68,11 @@ class Reader(io.BufferedReader):
     mode = "rb"
 
     def __init__(
-        self, client: "Client", path: str, buffer_size: int = CHUNK_SIZE, identity: str | None = None
+        self,
+        client: "Client",
+        path: str,
+        buffer_size: int = CHUNK_SIZE,
+        identity: str | None = None,
     ) -> None:
         file = _native.File(client._native, path, identity)
         self._cursor = _Cursor(file)

@@ -223,7 +223,11 @@ def recipe(
     )
 
     def decorate(function: Callable[P, R]) -> Recipe[P, R]:
-        lazy = (inspect.iscoroutinefunction, inspect.isgeneratorfunction, inspect.isasyncgenfunction)
+        lazy = (
+            inspect.iscoroutinefunction,
+            inspect.isgeneratorfunction,
+            inspect.isasyncgenfunction,
+        )
         if any(is_lazy(function) for is_lazy in lazy):
             raise Invalid(f"calling {function!r} would not run it; a recipe is a plain function")
         return Recipe(function.function if isinstance(function, Recipe) else function, settings)
