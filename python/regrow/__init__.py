@@ -1,4 +1,4 @@
-"""Pipeline files in cluster memory, one copy each, regrown from their lineage when they are lost."""
+"""Pipeline files in cluster memory, one copy each, regrown from their lineage if lost."""
 
 from ._native import __version__
 from .client import Client

@@ -117,7 +117,7 @@ class Pickler(pickle._Pickler):
             ) from error
 
     def save_global(self, value: Any, name: str | None = None) -> None:
-        home = pickle.whichmodule(value, name or value.__qualname__)
+        home = getattr(value, "__module__", None) or "builtins"
         if home in _SCRIPTS:
             raise pickle.PicklingError(f"{value!r} can only be found by running the script")
         self.modules.add(home)
@@ -151,7 +151,16 @@ class Pickler(pickle._Pickler):
             raise pickle.PicklingError("a task has no client, and sees only its inputs")
         if kind.__name__ == "TypeVar" and kind in self.dispatch_table:
             return _without_class_id(self.dispatch_table[kind](value))
-        return _without_class_id(self._cloudpickle.reducer_override(value))
+        return self._class(value) if isinstance(value, type) else NotImplemented
+
+    def _class(self, cls: type) -> Any:
+        reduced = _without_class_id(self._cloudpickle.reducer_override(cls))
+        if cls.__module__ != "__main__" or not isinstance(reduced, tuple):
+            return reduced
+        make, arguments, *rest = reduced
+        names = self._globals_for(vars(sys.modules["__main__"]))
+        is_global = vars(sys.modules["__main__"]).get(cls.__qualname__) is cls
+        return (_task.published, (names, make, arguments), *rest) if is_global else reduced
 
     def _module(self, module: ModuleType) -> Reduced:
         if not _is_importable(vars(module)):
@@ -174,6 +183,7 @@ class Pickler(pickle._Pickler):
 
     def _function(self, function: FunctionType) -> Any:
         if not self._is_by_value(function):
+            self.modules.add(function.__module__)
             return NotImplemented
         code, names = function.__code__, function.__globals__
         if id(code) not in self._codes:

@@ -18,9 +18,9 @@ START_FILE = "_regrow_start.py"
 _START = """\
 import sys
 if sys.implementation.cache_tag != {tag!r}:
-    sys.exit("this recipe was made by Python {version}, but the worker's %s is Python %d.%d; submit "
-             "it with that version, or give `@regrow.recipe(python=...)` the path of a Python "
-             "{version} on the workers" % ((sys.executable,) + sys.version_info[:2]))
+    sys.exit("this recipe was made by Python {version}, but the worker's %s is Python %d.%d; "
+             "submit it with that version, or give `@regrow.recipe(python=...)` the path of a "
+             "Python {version} on the workers" % ((sys.executable,) + sys.version_info[:2]))
 from _regrow_task import main
 main(sys.argv[1:])
 """

@@ -127,6 +127,13 @@ def fresh_globals(name: str, package: str | None, file: str) -> "dict[str, Any]"
     return vars(fresh)
 
 
+def published(names: "dict[str, Any]", make: "Any", arguments: "Any") -> object:
+    """Makes a class of the script's, and puts it where the pickle of an instance will look."""
+    made = make(*arguments)
+    names[made.__name__] = made
+    return made
+
+
 def empty_cell() -> CellType:
     return CellType()
 

@@ -139,7 +139,8 @@ def local_cluster(
     """Starts a cluster of real processes, whose workers can run this interpreter.
 
     It is the default cluster, also of child processes, until it is closed: by `close`, at the end
-    of a `with`, or when this interpreter ends in any way. Its files go with it, unless it has a `dir`.
+    of a `with`, or when this interpreter ends in any way. Its files go with it, unless it
+    has a `dir`.
 
     Every argument is a flag of `regrow up`: `worker_timeout="2s"` is `--worker-timeout 2s`.
     """

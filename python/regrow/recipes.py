@@ -21,7 +21,7 @@ Keep = Literal["until-consumed", "until-job-ends", "forever"]
 
 @dataclass(frozen=True)
 class Submitted:
-    """A stage of a job that has been submitted, and may still be running. `job[stage]` gives one."""
+    """A stage of a submitted job, which may still be running. `job[stage]` gives one."""
 
     job: int
     name: str
