@@ -2,8 +2,8 @@
 
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use regrow_core::{
-    ClusterStatus, Entry, Explanation, FileInfo, FilePath, Lineage, ObjectId, Page, Recipe,
-    RecipeInfo, RecordedCheckpoint, Request, Response, Result, StorageMark,
+    Activity, ClusterStatus, Entry, Explanation, FileInfo, FilePath, JobId, Lineage, LineageStage,
+    ObjectId, Page, Recipe, RecipeInfo, RecordedCheckpoint, Request, Response, Result, StorageMark,
 };
 
 use crate::{
@@ -132,6 +132,22 @@ impl Client {
     pub async fn status(&self) -> Result<ClusterStatus> {
         match self.call(Request::Status).await? {
             Response::Status(status) => Ok(*status),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// What is most exposed, lost or being rebuilt.
+    pub async fn activity(&self) -> Result<Activity> {
+        match self.call(Request::Activity).await? {
+            Response::Activity(activity) => Ok(*activity),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Those of a job's stages that are in the leader's RAM, and where their files are.
+    pub async fn job_stages(&self, job: JobId) -> Result<Vec<LineageStage>> {
+        match self.call(Request::JobStages { job }).await? {
+            Response::Stages(stages) => Ok(stages),
             other => Err(unexpected(&other)),
         }
     }

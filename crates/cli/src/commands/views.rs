@@ -58,6 +58,7 @@ impl View for Lineage {
                 "files": stage.files,
                 "files_durable": stage.files_durable,
                 "files_in_memory": stage.files_in_memory,
+                "files_lost": stage.files_lost,
             })
         };
         json!({ "file": self.file.json(), "stages": Value::from_iter(self.stages.iter().map(stage)) })

@@ -48,7 +48,7 @@ impl Graph {
 
     /// The most that a stage adds to any file's exposure. For one whose reruns cannot be trusted it
     /// is more than the budget, so that it is cut like any other that costs too much.
-    pub(super) fn charge_bound(&self, stage: &Stage) -> Duration {
+    pub(crate) fn charge_bound(&self, stage: &Stage) -> Duration {
         if stage.tally.durable == stage.tally.files {
             Duration::ZERO
         } else if self.is_repeatable(stage) {

@@ -65,6 +65,11 @@ impl Graph {
         self.stages.keys().copied().collect()
     }
 
+    /// The resident stages, in no order.
+    pub(crate) fn stages(&self) -> impl ExactSizeIterator<Item = &Stage> {
+        self.stages.values().map(Box::as_ref)
+    }
+
     /// The file, if it is saved and its stage is resident.
     pub(crate) fn file(&self, id: FileId) -> Option<&File> {
         self.stage(id.stage)?.file(id)

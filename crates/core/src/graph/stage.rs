@@ -78,6 +78,8 @@ pub(crate) struct Tally {
     pub(crate) available: u64,
     pub(crate) named: u64,
     pub(crate) named_not_durable: u64,
+    /// Named or waited for, and neither durable nor in memory.
+    wanted_not_available: u64,
     /// Waited for, or being uploaded.
     pub(crate) in_use: u64,
     bytes: u64,
@@ -101,6 +103,8 @@ impl Tally {
         add(&mut self.available, 1, durable || in_memory);
         add(&mut self.named, 1, file.is_named);
         add(&mut self.named_not_durable, 1, file.is_named && !durable);
+        let is_wanted = file.is_named || file.readers > 0;
+        add(&mut self.wanted_not_available, 1, is_wanted && !durable && !in_memory);
         add(&mut self.in_use, 1, file.readers > 0 || file.is_uploading);
         let size = file.content.size.0;
         add(&mut self.bytes, size, true);
@@ -219,6 +223,14 @@ impl Stage {
     /// Whether anyone may still ask for this file of the stage, other than to rebuild a descendant.
     pub(crate) fn is_live(&self, file: &File) -> bool {
         file.is_named || file.readers > 0 || self.status.is_held_by_job
+    }
+
+    /// How many of its live files could be read only after a rebuild.
+    pub(crate) fn files_lost(&self) -> u64 {
+        match self.status.is_held_by_job {
+            true => self.tally.files - self.tally.available,
+            false => self.tally.wanted_not_available,
+        }
     }
 
     /// Whether it can add to a descendant's exposure, now or later.

@@ -4,12 +4,18 @@ use std::{collections::BTreeSet, time::Duration};
 
 use super::{Core, checkpointer::CutState, runs::RunState};
 use crate::{
-    Explanation, FileId, FilePath, JobId, Lineage, LineageStage, Purpose, Response, Result,
-    StageId, TaskId, graph::File,
+    Explanation, FileId, FilePath, JobId, Lineage, LineageInput, LineageStage, Purpose, Response,
+    Result, StageId, TaskId,
+    graph::{Edge, File},
 };
 
 /// The most stages that one answer describes.
 const STAGES_SHOWN_MAX: usize = 10_000;
+
+fn lineage_input(edge: &Edge) -> LineageInput {
+    let stages: BTreeSet<_> = edge.stages().collect();
+    LineageInput { mapping: edge.mapping, stages: stages.into_iter().collect() }
+}
 
 impl Core {
     pub(super) fn describe(&self, stage: StageId) -> String {
@@ -39,11 +45,28 @@ impl Core {
         Ok(Response::Lineage(Lineage { file: self.file_info(file), stages }))
     }
 
+    /// It loads nothing, so stages that have left RAM are left out.
+    pub(super) fn job_stages(&mut self, job: JobId) -> Result<Response> {
+        let planned = self.job_record(job)?.stages.into_iter().map(|stage| stage.id);
+        let resident = planned.filter(|&id| self.graph.stage(id).is_some());
+        let resident: Vec<_> = resident.take(STAGES_SHOWN_MAX).collect();
+        let describe = |id| {
+            let stage = &self.graph[id];
+            let charge = self.graph.charge_bound(stage).min(self.settings.budget);
+            // Its own job's stages are linked as they were planned, even past a cut.
+            let inputs = stage.plan.inputs.iter().map(lineage_input).collect();
+            LineageStage { charge, inputs, ..self.lineage_stage(id, &BTreeSet::new()) }
+        };
+        Ok(Response::Stages(resident.into_iter().map(describe).collect()))
+    }
+
     fn lineage_stage(&mut self, id: StageId, needed: &BTreeSet<u32>) -> LineageStage {
         let plan = self.graph[id].plan.clone();
         let program = plan.program.as_ref();
         let command = program.map(|p| self.recipe(p.recipe).recipe.with_arguments(&p.arguments));
         let stage = &self.graph[id];
+        let inputs = if stage.status.has_lineage { &plan.inputs[..] } else { &[] };
+        let rebuilds = self.runs.of_stage(id).filter(|(_, run)| run.purpose == Purpose::Rebuild);
         LineageStage {
             id,
             name: match program {
@@ -59,6 +82,13 @@ impl Core {
             files: stage.tally.files,
             files_durable: stage.tally.durable,
             files_in_memory: stage.tally.in_memory,
+            files_available: stage.tally.available,
+            files_lost: stage.files_lost(),
+            bytes: stage.tally.bytes(),
+            tasks: plan.tasks,
+            tasks_saved: stage.tasks_saved,
+            tasks_rebuilding: rebuilds.count() as u32,
+            inputs: inputs.iter().map(lineage_input).collect(),
         }
     }
 

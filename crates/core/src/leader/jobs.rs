@@ -297,11 +297,14 @@ impl Core {
         }
     }
 
-    fn describe_job(&self, id: JobId) -> Result<Response> {
-        let record = self.catalog.get(&keys::job(id)).ok_or_else(|| {
+    pub(super) fn job_record(&self, id: JobId) -> Result<JobRecord> {
+        self.catalog.get(&keys::job(id)).ok_or_else(|| {
             ErrorKind::NotFound.because(format!("there is no job {id}; see `regrow job ls`"))
-        })?;
-        Ok(Response::Job(Box::new(self.job_info(record))))
+        })
+    }
+
+    fn describe_job(&self, id: JobId) -> Result<Response> {
+        Ok(Response::Job(Box::new(self.job_info(self.job_record(id)?))))
     }
 
     pub(super) fn watch_job(

@@ -4,6 +4,7 @@
 //! [`Core::take_batch`], from work lists, so no decision recurses and each is made once for a
 //! whole batch of events.
 
+mod activity;
 mod buckets;
 mod checkpointer;
 mod collector;

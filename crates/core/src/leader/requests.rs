@@ -85,6 +85,8 @@ impl Core {
             Request::RemoveBucket { token, bucket } => {
                 self.once(token, |core| core.remove_bucket(bucket))?
             }
+            Request::Activity => Response::Activity(Box::new(self.activity())),
+            Request::JobStages { job } => self.job_stages(job)?,
             Request::Status => Response::Status(Box::new(self.status())),
         };
         Ok(Some(response))

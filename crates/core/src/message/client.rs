@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BucketInfo, ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage, Listed, RecipeInfo,
-    RecordedCheckpoint,
+    Activity, BucketInfo, ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage,
+    LineageStage, Listed, RecipeInfo, RecordedCheckpoint,
 };
 use crate::{
     BucketName, ByteCount, Checkpoint, Content, Digest, FileId, FilePath, JobId, JobSpec, ObjectId,
@@ -95,6 +95,10 @@ pub enum Request {
     SetBucket { token: RequestToken, bucket: BucketName, allows_overwrite: Option<bool> },
     /// Removes an empty bucket, with its settings. Gives [`Response::Done`].
     RemoveBucket { token: RequestToken, bucket: BucketName },
+    /// What is most exposed, lost or being rebuilt. Gives [`Response::Activity`].
+    Activity,
+    /// Those of a job's stages that are in the leader's RAM. Gives [`Response::Stages`].
+    JobStages { job: JobId },
 }
 
 impl Request {
@@ -129,6 +133,8 @@ pub enum Response {
     Listing(Page<Listed>),
     Bucket(BucketInfo),
     Buckets(Page<BucketInfo>),
+    Activity(Box<Activity>),
+    Stages(Vec<LineageStage>),
 }
 
 /// What an upload's path must name at the moment of its commit. Whatever this says, a path is

@@ -1,15 +1,17 @@
 //! What clients and workers say to the coordinator, and what it says back. How these are encoded
 //! and carried is the business of `regrow-proto`.
 
+mod activity;
 mod client;
 mod views;
 mod worker;
 
+pub use activity::{Activity, ExposedStage, LostStage, StageLabel};
 pub use client::{Located, Page, Precondition, Request, Response, UploadTicket};
 pub use views::{
     BucketInfo, CheckpointStatus, ClusterStatus, Entry, Explanation, FileInfo, JobFailure, JobInfo,
-    JobState, Lineage, LineageStage, Listed, RecipeInfo, RecordedCheckpoint, StageInfo, Totals,
-    WorkerStatus,
+    JobState, Lineage, LineageInput, LineageStage, Listed, RecipeInfo, RecordedCheckpoint,
+    StageInfo, Totals, WorkerStatus,
 };
 pub use worker::{
     Addresses, AttemptKey, AttemptResult, Command, Follows, Hello, Input, Outcome, Purpose, Report,

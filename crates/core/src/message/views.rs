@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Addresses, WorkerInfo};
 use crate::{
     BucketName, ByteCount, ByteRate, Checkpoint, ClusterId, Content, Digest, Epoch, Error, FileId,
-    FilePath, FileRef, JobId, Recipe, RecipeId, RecipeState, Settings, StageId, WallTime,
+    FilePath, FileRef, JobId, Mapping, Recipe, RecipeId, RecipeState, Settings, StageId, WallTime,
 };
 
 /// One line of a listing.
@@ -205,6 +205,29 @@ pub struct LineageStage {
     pub files_durable: u64,
     /// How many have a copy in memory.
     pub files_in_memory: u64,
+    /// How many are durable, in memory or both.
+    pub files_available: u64,
+    /// How many of the others someone may still read. The rest have been deleted.
+    pub files_lost: u64,
+    /// The size of all that it has saved.
+    pub bytes: ByteCount,
+    /// How many tasks it has.
+    pub tasks: u32,
+    /// How many of them have been saved.
+    pub tasks_saved: u32,
+    /// How many are being run again, or wait to be.
+    pub tasks_rebuilding: u32,
+    /// Its `parents`, by the input through which it reads them.
+    pub inputs: Vec<LineageInput>,
+}
+
+/// One input of a [`LineageStage`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LineageInput {
+    /// Which task reads which of its files.
+    pub mapping: Mapping,
+    /// The stages that made those files.
+    pub stages: Vec<StageId>,
 }
 
 /// Where a file is, what rebuilding it would take, and what is waiting.

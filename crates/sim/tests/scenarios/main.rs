@@ -6,6 +6,7 @@
 
 #![expect(clippy::unwrap_used, reason = "this is a test")]
 
+mod activity;
 mod admission;
 mod gate;
 mod lanes;

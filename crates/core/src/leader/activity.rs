@@ -1,0 +1,94 @@
+//! What is most exposed, lost or being rebuilt. Dashboards ask every few seconds, so it goes by
+//! the stages' tallies, loads no stage, and stops at a fixed amount of work.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use rustc_hash::FxHashSet;
+
+use super::Core;
+use crate::{
+    Activity, ExposedStage, JobId, LostStage, Purpose, StageLabel,
+    graph::{File, Stage},
+};
+
+const STAGES_VISITED_MAX: usize = 50_000;
+const ANCESTORS_VISITED_MAX: usize = 50_000;
+/// How many of a stage's files are searched for a path to show.
+const FILES_VISITED_MAX: usize = 4096;
+const ROWS_MAX: usize = 10;
+
+impl Core {
+    pub(super) fn activity(&self) -> Activity {
+        let (mut lost, mut exposed) = (Vec::new(), Vec::new());
+        for stage in self.graph.stages().take(STAGES_VISITED_MAX) {
+            if stage.plan.program.is_some() && stage.tally.durable < stage.tally.files {
+                lost.extend((stage.files_lost() > 0).then_some(stage));
+                let is_live = stage.tally.named_not_durable + stage.tally.in_use > 0;
+                exposed.extend((is_live || stage.status.is_held_by_job).then_some(stage));
+            }
+        }
+        let (exposed, walked_all) = self.most_exposed(exposed);
+        lost.sort_unstable_by_key(|stage| (stage.tally.in_use == 0, Reverse(stage.id)));
+        Activity {
+            exposed,
+            files_lost: lost.iter().map(|stage| stage.files_lost()).sum(),
+            lost: lost.iter().take(ROWS_MAX).map(|stage| self.lost_stage(stage)).collect(),
+            is_partial: !walked_all || self.graph.stages().len() > STAGES_VISITED_MAX,
+            last_job: self.counters.last_job,
+        }
+    }
+
+    /// Also says whether it got through all of `stages`.
+    fn most_exposed(&self, mut stages: Vec<&Stage>) -> (Vec<ExposedStage>, bool) {
+        // Children first: an ancestor is never more exposed, and so needs no walk of its own.
+        stages.sort_unstable_by_key(|stage| Reverse(stage.id));
+        let (mut covered, mut visited) = (FxHashSet::default(), 0);
+        let mut by_job: BTreeMap<JobId, (Duration, &Stage)> = BTreeMap::new();
+        for stage in stages {
+            if covered.contains(&stage.id) || visited > ANCESTORS_VISITED_MAX {
+                continue;
+            }
+            let ancestors = self.graph.exposed_ancestors(stage.id);
+            visited += 1 + ancestors.len();
+            let charges = ancestors.iter().map(|&id| self.graph.charge_bound(&self.graph[id]));
+            let bound = charges.fold(self.graph.charge_bound(stage), Duration::saturating_add);
+            covered.extend(ancestors);
+            let most = by_job.entry(stage.plan.program().job).or_insert((bound, stage));
+            if bound > most.0 {
+                *most = (bound, stage);
+            }
+        }
+        let mut rows: Vec<_> = by_job.into_values().collect();
+        rows.sort_by_key(|&(bound, _)| Reverse(bound));
+        let row = |(bound, stage): (Duration, &Stage)| ExposedStage {
+            stage: self.label(stage, |file| !file.is_durable()),
+            // The bound takes every task as needed. The gate has checked the exact figure (rule 1).
+            exposure: bound.min(self.settings.budget),
+        };
+        (rows.into_iter().take(ROWS_MAX).map(row).collect(), visited <= ANCESTORS_VISITED_MAX)
+    }
+
+    fn lost_stage(&self, stage: &Stage) -> LostStage {
+        let runs = self.runs.of_stage(stage.id).filter(|(_, run)| run.purpose == Purpose::Rebuild);
+        let mut rebuilds = runs.map(|(&task, _)| task).peekable();
+        LostStage {
+            stage: self.label(stage, |file| !file.is_available()),
+            files_lost: stage.files_lost(),
+            waiting_for: rebuilds.peek().and_then(|&task| self.why_waiting(task)),
+            tasks_rebuilding: rebuilds.count() as u32,
+        }
+    }
+
+    fn label(&self, stage: &Stage, is_in_question: impl Fn(&File) -> bool) -> StageLabel {
+        let job = stage.plan.program().job;
+        let mut files = stage.files().take(FILES_VISITED_MAX);
+        let named = files.find(|(_, file)| file.is_named && is_in_question(file));
+        StageLabel {
+            id: stage.id,
+            name: stage.plan.name.clone(),
+            job,
+            job_name: self.job_record(job).ok().map(|record| record.name),
+            path: named.and_then(|(id, _)| stage.plan.path_of(id)),
+        }
+    }
+}
