@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use regrow::local::{Cluster, Options};
+use regrow::local::{Cluster, Options, Role};
 use regrow_client::Config;
 use regrow_core::{ByteCount, ByteRate, Error, ErrorKind};
 use regrow_durable::Target;
@@ -209,11 +209,16 @@ fn announce(cluster: &Cluster) {
         options.slots
     );
     let budget = format!("{} on {} slots", output::time(settings.budget), settings.budget_slots);
+    let http = cluster.role(Role::Coordinator).into_iter().find_map(|node| node.http);
+    let dashboard = http.map(|http| super::dashboard::url(&http, options.tls));
+    let dashboard =
+        dashboard.map(|url| format!("{url} (`regrow dashboard` prints a link that signs in)"));
     let fields = output::fields([
         ("  coordinators", output::list(cluster.coordinators())),
         ("  workers", workers),
         ("  durable storage", format!("{storage}, at {}", options.durable_rate)),
         ("  budget", budget),
+        ("  dashboard", output::list(dashboard)),
         ("  REGROW_CONFIG", config.display().to_string()),
     ]);
     if let Err(error) = Config::remember(&config) {

@@ -3,6 +3,7 @@
 mod certificates;
 mod check;
 mod cluster;
+mod dashboard;
 mod exit;
 mod files;
 mod jobs;
@@ -86,6 +87,8 @@ enum Command {
     Down(cluster::Down),
     /// Show every node, and what the cluster is doing
     Status,
+    /// Print a link to the dashboard. It holds your token, so keep it to yourself
+    Dashboard,
     #[command(flatten)]
     Client(ClientCommand),
     /// Check whether this machine can run tasks, and say how to fix it if not
@@ -157,6 +160,7 @@ impl Line {
             Command::Up(up) => block_on(up.run()),
             Command::Down(down) => down.run(),
             Command::Status => block_on(status::run(format)),
+            Command::Dashboard => block_on(dashboard::print_link(format)),
             Command::Client(command) => block_on(command.run(format, self.patience)),
             Command::Doctor => operate::doctor(format),
             Command::MetricsToken(token) => token.run(),

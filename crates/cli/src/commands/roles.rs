@@ -133,6 +133,8 @@ impl Coordinator {
     pub(crate) fn run(self) -> Result<()> {
         let (config, http) = become_node("coordinator", self.node.config.as_deref(), &self)?;
         crate::allocator::use_mimalloc();
+        // Its thread comes first, since it has no claim to short slices.
+        let http = super::dashboard::serve_on(http, &config)?;
         slice::shorten(&Scope::Descendants);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let Err(error) = runtime.block_on(regrow_coordinator::run(config, http)) else {
