@@ -27,6 +27,9 @@ pub struct Config {
     /// The cluster's `ca.pem`, or the folder that holds it. With it, the client speaks only TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tls: Option<PathBuf>,
+    /// The URL of the cluster's S3 endpoint, for tools that speak S3.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub s3_endpoint: Option<String>,
     /// The folder of a cluster that `regrow up` started on this machine.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cluster_dir: Option<PathBuf>,
@@ -71,6 +74,7 @@ impl Config {
         }
         let folder = path.parent().unwrap_or(path);
         Ok(Self {
+            s3_endpoint: config.s3_endpoint,
             coordinators: config.coordinators,
             token_file: folder.join(config.token_file),
             tls: config.tls.map(|path| folder.join(path)),
@@ -149,6 +153,7 @@ mod tests {
         let path = folder.path().join(Config::FILE_NAME);
         let coordinators = vec!["a:1".to_owned()];
         let config = Config {
+            s3_endpoint: None,
             coordinators,
             token_file: "t".into(),
             tls: Some("c".into()),

@@ -86,6 +86,14 @@ impl Client {
         self.put(Put { only_if, ..Put::new(Origin::Stream(&mut stream), size, path) }, |_| {}).await
     }
 
+    /// Gives the error that an upload to `path` would be refused with now, if there is one.
+    pub async fn check_upload(&self, path: &FilePath) -> Result<()> {
+        match self.call(Request::CheckUpload { path: path.clone() }).await? {
+            Response::Done => Ok(()),
+            other => Err(unexpected(&other)),
+        }
+    }
+
     pub(crate) async fn put(
         &self,
         mut put: Put<'_>,

@@ -62,6 +62,7 @@ impl Layout {
             let member = format!("--rack {rack} --advertise {address}");
             let own = match role {
                 Role::Coordinator => format!("{member} --peers {}", self.coordinators.join(",")),
+                Role::Gateway => unreachable!("a layout has no gateway"),
                 Role::Durable => format!("--rate {}B/s", options.durable_rate.0),
                 Role::Worker => format!(
                     "{member} --coordinators {} --durable http://{} --memory {}B --slots {}",

@@ -99,8 +99,13 @@ impl Testbed {
         }
         let of_role = |role| hosts.iter().filter(move |host| host.role == role);
         let coordinators: Vec<String> = of_role(Role::Coordinator).map(Host::address).collect();
-        let config =
-            Config { coordinators, token_file: dir.join("token"), tls: None, cluster_dir: None };
+        let config = Config {
+            coordinators,
+            token_file: dir.join("token"),
+            tls: None,
+            s3_endpoint: None,
+            cluster_dir: None,
+        };
         Token::generate().write(&config.token_file)?;
         config.write(&place.config)?;
         let client = Client::from_config(&config)?;

@@ -217,6 +217,7 @@ fn announce(cluster: &Cluster) {
         ("  coordinators", output::list(cluster.coordinators())),
         ("  workers", workers),
         ("  durable storage", format!("{storage}, at {}", options.durable_rate)),
+        ("  S3 endpoint", output::list(cluster.s3_endpoint())),
         ("  budget", budget),
         ("  dashboard", output::list(dashboard)),
         ("  REGROW_CONFIG", config.display().to_string()),

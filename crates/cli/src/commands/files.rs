@@ -33,7 +33,7 @@ pub(crate) struct Subject {
 pub(crate) struct Put {
     /// The local file, or - for stdin
     local: PathBuf,
-    /// A path such as /bucket/key that does not exist yet
+    /// A path such as /bucket/key that does not exist yet, unless its bucket allows overwrites
     path: FilePath,
 }
 

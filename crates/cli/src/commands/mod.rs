@@ -1,5 +1,6 @@
 //! The command line: its grammar and help, and which module carries out each command.
 
+mod buckets;
 mod certificates;
 mod check;
 mod cluster;
@@ -59,6 +60,7 @@ A cluster on real machines:
   regrow init --coordinators A,B,C ...     once
   regrow durable --config d.toml           unless you have an S3 endpoint
   regrow worker --config w.toml            on every machine that runs tasks
+  regrow gateway --config g.toml           wherever S3 clients are to reach the cluster
 
 Give each node a --name, a --dir, the --token-file, and a --listen that others can reach. If that
 is 0.0.0.0, a coordinator or worker needs --advertise too. Clients find the cluster through the file
@@ -104,6 +106,9 @@ enum Command {
     /// Run the bundled durable storage: a throttled S3 service
     #[command(after_help = BY_HAND)]
     Durable(roles::Durable),
+    /// Run an S3 endpoint for the cluster's files
+    #[command(after_help = BY_HAND)]
+    Gateway(roles::Gateway),
     /// Create a cluster of coordinators that were started by hand
     #[command(after_help = BY_HAND)]
     Init(operate::Init),
@@ -133,6 +138,9 @@ enum ClientCommand {
     Lineage(files::Subject),
     /// Show where a file is, what regrowing it would take, and what it waits for
     Explain(files::Subject),
+    /// List buckets, and choose which allow a path to be overwritten
+    #[command(subcommand)]
+    Bucket(buckets::Command),
     /// Run one task, and wait until its outputs are saved
     #[command(after_help = PLACEHOLDERS)]
     Run(recipes::Run),
@@ -167,6 +175,7 @@ impl Line {
             Command::Coordinator(coordinator) => coordinator.run(),
             Command::Worker(worker) => worker.run(),
             Command::Durable(durable) => durable.run(),
+            Command::Gateway(gateway) => gateway.run(),
             Command::Init(init) => block_on(init.run()),
             Command::Certificates(certificates) => certificates.run(),
             Command::Token(token) => token.run(),
@@ -198,6 +207,7 @@ impl ClientCommand {
             Self::Stat(subject) => format.show(&client.stat(&subject.path).await?),
             Self::Lineage(subject) => format.show(&client.lineage(&subject.path).await?),
             Self::Explain(subject) => format.show(&client.explain(&subject.path).await?),
+            Self::Bucket(command) => command.run(client, format).await,
             Self::Run(run) => run.run(client, format).await,
             Self::Recipe(command) => command.run(client, format).await,
             Self::Submit(submit) => submit.run(client, format).await,

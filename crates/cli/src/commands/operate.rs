@@ -60,6 +60,7 @@ impl Init {
             coordinators: self.coordinators.clone(),
             token_file: std::path::absolute(&self.token_file)?,
             tls: self.tls.map(std::path::absolute).transpose()?,
+            s3_endpoint: None,
             cluster_dir: None,
         };
         let settings = Settings {

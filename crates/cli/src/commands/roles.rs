@@ -1,4 +1,4 @@
-//! `coordinator`, `worker` and `durable`: one node, configured by a TOML file and by flags.
+//! `coordinator`, `worker`, `durable` and `gateway`: one node, configured by a TOML file and by flags.
 //!
 //! Each flag is named after its key in the file and is laid over it, so a role's own `Config`
 //! alone decides what is required and what the defaults are.
@@ -127,6 +127,29 @@ pub(crate) struct Durable {
     /// What all writers together may write, and all readers read [default: 100MB/s]
     #[arg(long)]
     rate: Option<ByteRate>,
+}
+
+#[derive(clap::Args, Debug, Serialize)]
+pub(crate) struct Gateway {
+    #[command(flatten)]
+    #[serde(flatten)]
+    node: NodeFlags,
+    /// The advertised addresses of the cluster's coordinators
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    coordinators: Option<Vec<String>>,
+    /// Answer 503 after waiting this long for a leader or a lost file [default: 45s]
+    #[arg(long, value_name = "TIME")]
+    patience: Option<String>,
+    /// Abort a multipart upload that is left alone for this long [default: 24h]
+    #[arg(long, value_name = "TIME")]
+    upload_timeout: Option<String>,
+}
+
+impl Gateway {
+    pub(crate) fn run(self) -> Result<()> {
+        let (config, http) = become_node("gateway", self.node.config.as_deref(), &self)?;
+        regrow_gateway::run(config, http)
+    }
 }
 
 impl Coordinator {

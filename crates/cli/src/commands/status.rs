@@ -162,7 +162,8 @@ fn with_local_nodes(mut heard: Vec<NodeLine>, local: &Cluster, has_leader: bool)
             None => NodeLine::silent(node.role, node.address.clone()),
         };
         let pid = local.last_pid(node);
-        let is_unheard = node.role == Role::Durable || (node.role == Role::Worker && !has_leader);
+        let is_unheard = matches!(node.role, Role::Durable | Role::Gateway)
+            || (node.role == Role::Worker && !has_leader);
         if local.pid(node).is_none() {
             (line.up, line.condition) = (false, Some("not running".to_owned()));
         } else if local.is_paused(node) {

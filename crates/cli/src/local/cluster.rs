@@ -226,6 +226,11 @@ impl Cluster {
         self.plan.coordinators()
     }
 
+    /// The URL of its gateway.
+    pub fn s3_endpoint(&self) -> Option<String> {
+        self.plan.s3_endpoint()
+    }
+
     /// Where its durable storage is.
     pub fn storage(&self) -> regrow_durable::Target {
         node_config::storage(&self.plan)
@@ -273,7 +278,7 @@ impl Cluster {
     fn start_and_wait(&self) -> Result<()> {
         self.start_missing(&[self.role(Role::Coordinator), self.role(Role::Durable)].concat())?;
         serving::create_if_new(self)?;
-        self.start_missing(&self.role(Role::Worker))?;
+        self.start_missing(&[self.role(Role::Worker), self.role(Role::Gateway)].concat())?;
         serving::await_all(self)?;
         super::prometheus::write_config(self)?;
         let config = node_config::of_clients(&self.folder, &self.plan);

@@ -48,6 +48,16 @@ pub(super) fn of_node(folder: &Folder, plan: &Plan, node: &Node) -> Result<Strin
             token_file,
             tls,
         }),
+        Role::Gateway => toml::to_string(&regrow_gateway::Config {
+            name,
+            listen: node.address.parse()?,
+            dir,
+            token_file,
+            tls,
+            coordinators,
+            patience: regrow_gateway::Config::default_patience(),
+            upload_timeout: regrow_gateway::Config::default_upload_timeout(),
+        }),
     };
     let http = node.http.as_ref().map_or(String::new(), |http| format!("http = {http:?}\n"));
     Ok(format!("{HEADER}{http}{}", config?))
@@ -58,6 +68,7 @@ pub(super) fn of_clients(folder: &Folder, plan: &Plan) -> regrow_client::Config 
         coordinators: plan.coordinators(),
         token_file: folder.token(),
         tls: plan.options.tls.then(|| folder.tls()),
+        s3_endpoint: plan.s3_endpoint(),
         cluster_dir: Some(folder.0.clone()),
     }
 }

@@ -13,6 +13,8 @@ const NODES_MAX: u64 = 1000;
 const WORKER_MEMORY_MIN: ByteCount = ByteCount::mib(8);
 /// The durable service is in no rack of workers, so that losing a rack never takes it.
 const STORAGE_RACK: &str = "storage";
+/// Nor is the gateway, since a local cluster has only one.
+const GATEWAY_RACK: &str = "gateway";
 
 /// How to create a cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,6 +95,7 @@ impl Options {
     pub fn check(&self) -> Result<()> {
         let nodes = u64::from(self.workers) + u64::from(self.coordinators);
         let nodes = nodes + u64::from(self.storage.is_none());
+        // The gateway is only a client of the others, and is not counted.
         ensure!(nodes <= NODES_MAX, "that makes {nodes} nodes; one machine runs up to {NODES_MAX}");
         ensure!(self.workers > 0, "a cluster needs at least one worker");
         ensure!(self.racks > 0, "a cluster needs at least one rack");
@@ -129,6 +132,8 @@ pub enum Role {
     Worker,
     /// The throttled S3 service.
     Durable,
+    /// The S3 endpoint.
+    Gateway,
 }
 
 impl fmt::Display for Role {
@@ -137,6 +142,7 @@ impl fmt::Display for Role {
             Self::Coordinator => "coordinator",
             Self::Worker => "worker",
             Self::Durable => "durable",
+            Self::Gateway => "gateway",
         })
     }
 }
@@ -187,6 +193,8 @@ impl Plan {
             let (name, rack) = ("durable".to_owned(), STORAGE_RACK.to_owned());
             nodes.push(node(name, Role::Durable, rack, ports.reserve()?));
         }
+        let (name, rack) = ("gateway".to_owned(), GATEWAY_RACK.to_owned());
+        nodes.push(node(name, Role::Gateway, rack, ports.reserve()?));
         for number in 0..options.workers {
             let rack = format!("rack-{}", number % options.racks);
             nodes.push(node(format!("worker-{number}"), Role::Worker, rack, 0));
@@ -208,6 +216,11 @@ impl Plan {
         let has_left =
             |node: &mut Node| node.role == Role::Coordinator && !members.contains(&node.address);
         self.nodes.extract_if(.., has_left).collect()
+    }
+
+    pub(super) fn s3_endpoint(&self) -> Option<String> {
+        let scheme = regrow_proto::http::scheme(self.options.tls);
+        self.addresses(Role::Gateway).first().map(|address| format!("{scheme}://{address}"))
     }
 
     pub(super) fn addresses(&self, role: Role) -> Vec<String> {

@@ -63,12 +63,12 @@ pub(super) fn create_if_new(cluster: &Cluster) -> Result<()> {
     Ok(fs::File::open(cluster.dir())?.sync_all()?)
 }
 
-/// Waits until the durable service listens, the coordinators have caught up, and their leader has
-/// heard from every worker.
+/// Waits until the durable service and the gateway listen, the coordinators have caught up, and their
+/// leader has heard from every worker.
 pub(super) fn await_all(cluster: &Cluster) -> Result<()> {
     let caller = Caller::of(cluster)?;
     wait(cluster, cluster.nodes(), || async {
-        for node in awake(cluster, Role::Durable) {
+        for node in [awake(cluster, Role::Durable), awake(cluster, Role::Gateway)].concat() {
             let connected = TcpStream::connect(&node.address).await;
             connected.map_err(|error| Obstacle(node, format!("does not listen: {error}")))?;
         }

@@ -41,10 +41,13 @@ fn status_lists_every_node_and_one_leader() {
     let racks =
         |role| of_role(role).map(|it| it["rack"].to_string()).collect::<BTreeSet<_>>().len();
 
-    assert_eq!(["coordinator", "worker", "durable"].map(|role| of_role(role).count()), [3, 4, 1]);
+    assert_eq!(
+        ["coordinator", "worker", "durable", "gateway"].map(|role| of_role(role).count()),
+        [3, 4, 1, 1]
+    );
     assert_eq!((racks("coordinator"), racks("worker")), (3, 2));
     assert_eq!(of_role("coordinator").filter(|node| node["leader"] == true).count(), 1);
-    assert_eq!(nodes.iter().filter(|node| node["leader"] == false).count(), 7);
+    assert_eq!(nodes.iter().filter(|node| node["leader"] == false).count(), 8);
     for node in nodes {
         let command_line = std::fs::read_to_string(format!("/proc/{}/cmdline", node["pid"]));
         assert!(command_line.unwrap().contains(node["name"].as_str().unwrap()), "{node}");
@@ -70,7 +73,7 @@ fn status_still_answers_with_nodes_down_and_no_leader() {
     site.cluster.pause(&site.cluster.named("coordinator-2")).unwrap();
     let status = site.json("status");
     assert_eq!(down(&status), ["coordinator-0", "coordinator-1", "coordinator-2", "worker-1"]);
-    assert_eq!((items(&status["nodes"]).len(), &status["serving"]), (7, &json!(false)));
+    assert_eq!((items(&status["nodes"]).len(), &status["serving"]), (8, &json!(false)));
     assert!(site.regrow("status").succeeds().text().contains("WARNING: there is no leader"));
     site.regrow("--patience 1s ls /").fails(75, &["try again"]);
 }

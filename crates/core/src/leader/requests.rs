@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 
 use super::{Core, Timer, uploads::EarlyCopy};
 use crate::{
-    Action, ErrorKind, FileId, JobId, Page, Request, RequestId, RequestToken, Response, Result,
-    StageId, catalog::keys,
+    Action, ErrorKind, FileId, JobId, Page, Precondition, Request, RequestId, RequestToken,
+    Response, Result, StageId, catalog::keys,
 };
 
 #[derive(Default)]
@@ -76,6 +76,9 @@ impl Core {
             }
             Request::MarkFolder { token, folder, is_marked } => {
                 self.once(token, |core| core.mark_folder(&folder, is_marked))?
+            }
+            Request::CheckUpload { path } => {
+                self.check_writable(&path, Precondition::Always).map(|_| Response::Done)?
             }
             Request::ShowBucket { bucket } => Response::Bucket(self.show_bucket(bucket)?),
             Request::ListBuckets { after } => Response::Buckets(self.list_buckets(after)),

@@ -44,7 +44,11 @@ impl Core {
     }
 
     /// Refuses an upload that may not have this path now. Gives the file that it would take it from.
-    fn check_writable(&mut self, path: &FilePath, only_if: Precondition) -> Result<Option<FileId>> {
+    pub(super) fn check_writable(
+        &mut self,
+        path: &FilePath,
+        only_if: Precondition,
+    ) -> Result<Option<FileId>> {
         let old = self.file_at(path.as_str());
         let refusal = match (old.map(|old| self.graph[old].content.digest), only_if) {
             (None, Precondition::Always | Precondition::Absent) => None,

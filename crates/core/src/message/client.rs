@@ -86,6 +86,8 @@ pub enum Request {
     Browse { prefix: String, delimiter: String, after: Option<String>, limit: u32 },
     /// Gives a folder a marker, or takes it away. Neither touches a file. Gives [`Response::Done`].
     MarkFolder { token: RequestToken, folder: FilePath, is_marked: bool },
+    /// Refuses what `BeginUpload` would, and begins nothing. Gives [`Response::Done`].
+    CheckUpload { path: FilePath },
     /// Describes a bucket. Gives [`Response::Bucket`].
     ShowBucket { bucket: BucketName },
     /// Buckets, in the order of their paths. Gives [`Response::Buckets`].

@@ -17,7 +17,8 @@ const SHA1: &str = "x-amz-checksum-sha1";
 const SHA256: &str = "x-amz-checksum-sha256";
 const MD5: &str = "content-md5";
 
-pub(super) struct Checksums {
+/// Computes the checksums of a body as it arrives.
+pub struct Checksums {
     hasher: ChecksumHasher,
     md5: Option<Md5>,
     headers: HeaderMap,
@@ -25,7 +26,8 @@ pub(super) struct Checksums {
 }
 
 impl Checksums {
-    pub(super) fn promised_by(headers: HeaderMap, trailers: Option<TrailingHeaders>) -> Self {
+    /// Those that a request has in its headers, or says that it will have in its trailers.
+    pub fn promised_by(headers: HeaderMap, trailers: Option<TrailingHeaders>) -> Self {
         let trailer = headers.get("x-amz-trailer").and_then(|value| value.to_str().ok());
         let promised = |name: &str| {
             headers.contains_key(name) || trailer.is_some_and(|it| it.eq_ignore_ascii_case(name))
@@ -41,7 +43,8 @@ impl Checksums {
         Self { hasher, md5, headers, trailers }
     }
 
-    pub(super) fn update(&mut self, bytes: &[u8]) {
+    /// Takes the next bytes.
+    pub fn update(&mut self, bytes: &[u8]) {
         self.hasher.update(bytes);
         if let Some(md5) = &mut self.md5 {
             md5.update(bytes);
@@ -49,7 +52,7 @@ impl Checksums {
     }
 
     /// Refuses a body that is not the one that was promised.
-    pub(super) fn verify(self) -> S3Result<Checksum> {
+    pub fn verify(self) -> S3Result<Checksum> {
         let trailers = self.trailers.and_then(|trailers| trailers.take()).unwrap_or_default();
         let found = self.hasher.finalize();
         let md5 = self.md5.map(|md5| BASE64_STANDARD.encode(md5.finalize()));

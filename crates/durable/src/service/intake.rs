@@ -23,6 +23,12 @@ const STALL_MAX: Duration = Duration::from_secs(60);
 /// How long the rest of a failed body is read for.
 const DISCARD_MAX: Duration = Duration::from_secs(2);
 
+/// How many bytes a request says that its body has, without the framing of `aws-chunked`.
+pub fn declared_length(headers: &HeaderMap) -> Option<u64> {
+    let length = headers.get("x-amz-decoded-content-length").or(headers.get(CONTENT_LENGTH))?;
+    length.to_str().ok()?.parse().ok()
+}
+
 /// A body, and what its request says of it.
 pub(super) struct Body {
     pieces: BoxStream<'static, Result<Bytes, StdError>>,
@@ -34,9 +40,7 @@ pub(super) struct Body {
 impl Body {
     pub(super) fn new<T>(request: &S3Request<T>, bytes: Option<StreamingBlob>) -> S3Result<Self> {
         let headers = request.headers.clone();
-        let length = headers.get("x-amz-decoded-content-length").or(headers.get(CONTENT_LENGTH));
-        let length = length.and_then(|length| length.to_str().ok()?.parse().ok());
-        let length = length.ok_or_else(|| s3_error!(MissingContentLength))?;
+        let length = declared_length(&headers).ok_or_else(|| s3_error!(MissingContentLength))?;
         if length > BODY_MAX {
             return Err(s3_error!(EntityTooLarge, "send more than 5 GiB in parts"));
         }

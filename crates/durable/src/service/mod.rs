@@ -38,6 +38,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::metrics::DESCRIPTION_KEY;
 pub use self::metrics::Description;
+pub use self::{checksums::Checksums, intake::declared_length};
 use self::{
     disk::Disk, metrics::Gauges, operations::Operations, throttle::Throttle, uploads::Uploads,
 };
@@ -191,7 +192,7 @@ async fn answer_in_time(
 }
 
 /// Bounds the bodies that s3s holds in memory. It reads a form before it checks the signature.
-fn body_limits() -> S3Config {
+pub fn body_limits() -> S3Config {
     let mut limits = S3Config::default();
     limits.xml_max_body_size = 4 << 20;
     limits.post_object_max_file_size = 1 << 20;
