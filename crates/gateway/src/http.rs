@@ -6,9 +6,9 @@ use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::{
-    Method, Request,
-    body::{Frame, Incoming},
-    header::{CONNECTION, CONTENT_TYPE, HeaderValue},
+    Method, Request, StatusCode,
+    body::{Body as _, Frame, Incoming},
+    header::{CONNECTION, CONTENT_TYPE, EXPECT, HeaderValue, IF_NONE_MATCH},
 };
 use parking_lot::Mutex;
 use regrow_web::RequestTimer;
@@ -73,6 +73,10 @@ pub(crate) async fn answer(
     request.extensions_mut().insert(stopwatch.clone());
     request.extensions_mut().insert(lull.clone());
     let is_put = request.method() == Method::PUT;
+    let must_be_absent =
+        request.headers().contains_key(IF_NONE_MATCH) && !request.method().is_safe();
+    let awaits_continue_in_vain =
+        request.headers().contains_key(EXPECT) && request.body().is_end_stream();
     let mut answer = Box::pin(async move {
         s3.call(request.map(Body::from)).await.inspect(|response| stopwatch.stop(response))
     });
@@ -84,11 +88,22 @@ pub(crate) async fn answer(
             late.to_http_response().map_err(|error| HttpError::new(error.into()))?
         }
     };
-    // Its body may be unread, and must not be taken for the next request.
-    if is_put && !response.status().is_success() {
+    if must_be_absent && response.status() == StatusCode::PRECONDITION_FAILED {
+        name_the_condition(&mut response);
+    }
+    // A refused body may be unread. And once botocore has had an answer in place of "100 Continue",
+    // as it does for an empty body, it misreads the next answer on that connection.
+    if is_put && !response.status().is_success() || awaits_continue_in_vain {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
+}
+
+/// s3fs raises `FileExistsError` only if it finds this element, which s3s cannot write.
+fn name_the_condition(response: &mut HttpResponse) {
+    let Some(error) = response.body().bytes() else { return };
+    let ending = "<Condition>If-None-Match</Condition></Error>";
+    *response.body_mut() = String::from_utf8_lossy(&error).replace("</Error>", ending).into();
 }
 
 fn keep_alive(answer: BoxFuture<'static, Answer>) -> HttpResponse {
