@@ -22,6 +22,9 @@ pub(crate) struct Arguments {
     /// see how far the machine's speed has drifted [default: the other three]
     #[arg(long, value_delimiter = ',', value_name = "RUN")]
     only: Vec<Run>,
+    /// Run regrow with TLS on every port
+    #[arg(long)]
+    tls: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -58,7 +61,8 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     let (flags, slots) = (&arguments.flags, arguments.flags.slots(2));
     flags.introduce("pipelines", slots)?;
     let workload = flags.shape(Shape::for_slots(slots)).draw(flags.seed);
-    let setup = Setup::measure(workload, slots, flags.deadline).await?;
+    let mut setup = Setup::measure(workload, slots, flags.deadline).await?;
+    setup.options.tls = arguments.tls;
     setup.print_workload()?;
     let Setup { plan, reference, options, .. } = &setup;
     let mut results = Results::new(&plan.workload, Run::NoStore.title(), reference);

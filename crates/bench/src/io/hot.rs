@@ -27,10 +27,11 @@ pub(super) struct Hot {
     pub(super) copies_from_any_worker: f64,
 }
 
-pub(super) async fn measure(workers: u32, size: usize, rounds: u32) -> Result<Hot> {
+pub(super) async fn measure(workers: u32, size: usize, rounds: u32, tls: bool) -> Result<Hot> {
     let memory = ByteCount(4 * size as u64).max(ByteCount::mib(64));
     let store =
-        Store::with(&Options { slots: 1, memory, ..Options::with_workers(workers) }, 0).await?;
+        Store::with(&Options { slots: 1, memory, tls, ..Options::with_workers(workers) }, 0)
+            .await?;
     let mut measured = Vec::new();
     for label in 0..=rounds {
         measured.push(round(&store, label, size).await?);

@@ -55,6 +55,9 @@ pub(crate) struct Arguments {
     /// Leave Alluxio out
     #[arg(long)]
     no_alluxio: bool,
+    /// Run regrow with TLS on every port
+    #[arg(long)]
+    tls: bool,
 }
 
 /// What a round times.
@@ -123,7 +126,7 @@ async fn measure(arguments: &Arguments, memory: &Path) -> Result<()> {
     for &clients in &arguments.clients {
         announce(&format!("no store and regrow in turn, {clients} at once"));
         let first = Round { number: 0, clients, files, file_size };
-        let store = Store::start(first).await?;
+        let store = Store::start(first, arguments.tls).await?;
         let (mut plain, mut regrow) = (Vec::new(), Vec::new());
         for number in 0..=rounds {
             plain.push(plain::round(Round { number, ..first }, memory).await?);
@@ -138,7 +141,7 @@ async fn measure(arguments: &Arguments, memory: &Path) -> Result<()> {
         findings.push(Findings { clients, plain, regrow, alluxio });
     }
     announce("one file that every worker reads at once");
-    let hot = hot::measure(arguments.hot_workers, file_size, rounds).await?;
+    let hot = hot::measure(arguments.hot_workers, file_size, rounds, arguments.tls).await?;
     report::print(&findings, &hot);
     Ok(())
 }

@@ -52,9 +52,9 @@ impl Caller {
 }
 
 impl Store {
-    pub(super) async fn start(round: Round) -> Result<Self> {
+    pub(super) async fn start(round: Round, tls: bool) -> Result<Self> {
         let memory = round.size().scaled(2.0).max(ByteCount::mib(64));
-        let options = Options { slots: round.clients, memory, ..Options::with_workers(1) };
+        let options = Options { slots: round.clients, memory, tls, ..Options::with_workers(1) };
         Self::with(&options, round.clients).await
     }
 

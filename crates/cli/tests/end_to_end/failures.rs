@@ -129,7 +129,7 @@ fn a_reader_waits_while_no_worker_is_left_and_then_gets_the_bytes() {
 }
 
 /// Runs a long pipeline, calls `fail` a quarter of the way through, and checks the result.
-fn fail_in_the_middle_of_a_job(site: &Site, fail: impl FnOnce()) {
+pub(crate) fn fail_in_the_middle_of_a_job(site: &Site, fail: impl FnOnce()) {
     let pipeline = Pipeline { stages: 40, work: 50_000, keep_all: false };
     Pipeline::prepare(site);
     let job = site.submit(&pipeline.job("/b"));

@@ -24,5 +24,6 @@ mod readme;
 mod recipes;
 mod reruns;
 mod storage;
+mod tls;
 mod unpinned;
 mod wrong_storage;
