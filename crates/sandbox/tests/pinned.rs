@@ -342,3 +342,39 @@ fn a_rerun_sees_the_runtime_of_the_first_run_after_an_upgrade() {
     spec.restored_runtime = Some(slot.path("restored"));
     assert_eq!(slot.output(&spec), "library 1\nplugins/1 1\n");
 }
+
+/// Allocators ask for the core all the time. The filter makes asking the kernel fatal.
+#[test]
+fn every_thread_is_on_core_zero_and_learns_it_without_a_trap() {
+    let mut slot = Slot::new();
+    slot.compile(
+        r#"
+        #define _GNU_SOURCE
+        #include <linux/filter.h>
+        #include <linux/seccomp.h>
+        #include <pthread.h>
+        #include <sched.h>
+        #include <stdio.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        void *tell(void *unused) { printf("%d ", sched_getcpu()); return 0; }
+        int main(void) {
+        #if __GLIBC_PREREQ(2, 35)
+            struct sock_filter rules[] = {
+                BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
+                BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_getcpu, 0, 1),
+                BPF_STMT(BPF_RET, SECCOMP_RET_KILL_PROCESS),
+                BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW),
+            };
+            struct sock_fprog filter = {4, rules};
+            if (syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &filter)) return 1;
+        #endif
+            pthread_t thread;
+            pthread_create(&thread, 0, tell, 0);
+            pthread_join(thread, 0);
+            if (fork()) wait(0);
+            tell(0);
+        }"#,
+    );
+    assert_eq!(slot.output(&slot.script("exec /program/main", pins())), "0 0 0 0 ");
+}

@@ -45,7 +45,7 @@ const TRAPPED: &[i64] = &[
     SYS_getrandom, SYS_uname, SYS_sysinfo, SYS_getcpu, SYS_sched_getaffinity, SYS_getpriority,
     SYS_open, SYS_openat, SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statfs, SYS_fstatfs,
     SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink, SYS_readlinkat, SYS_chdir,
-    SYS_getdents64, SYS_flock, SYS_futex,
+    SYS_getdents64, SYS_flock, SYS_futex, SYS_rseq,
     SYS_pipe, SYS_pipe2, SYS_socketpair, SYS_eventfd, SYS_eventfd2,
     SYS_bind, SYS_connect, SYS_accept, SYS_accept4,
     SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait,

@@ -25,6 +25,7 @@ impl Tracer<'_, '_> {
             SYS_uname => self.describe_system(call),
             SYS_sysinfo => machine::describe_memory(call),
             SYS_getcpu | SYS_sched_getaffinity => machine::describe_cores(call),
+            SYS_rseq => machine::tell_core_in_memory(call),
             SYS_getpriority => Ok(Reply::Return(machine::DEFAULT_PRIORITY)),
             SYS_mmap | SYS_mremap => self.map_much_memory(call),
 

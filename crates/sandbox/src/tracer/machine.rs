@@ -115,3 +115,19 @@ pub(super) fn describe_cores(call: &Call) -> Traced<Reply> {
     call.thread.write(third, &1u64)?;
     Ok(Reply::Return(8))
 }
+
+/// Serves `rseq`, so that the C library finds the thread's core in memory, where it would otherwise
+/// trap on `getcpu`, as allocators do all the time. The kernel is not told: the core never changes,
+/// and no restartable sequence needs restarting, since turns change only at calls.
+pub(super) fn tell_core_in_memory(call: &Call) -> Traced<Reply> {
+    const UNREGISTER: u32 = 1;
+    const NO_CORE: u32 = u32::MAX;
+    let [area, _, flags, ..] = call.arguments;
+    let core = match flags as u32 {
+        0 => 0,
+        UNREGISTER => NO_CORE,
+        _ => return Err(Errno::INVAL.into()),
+    };
+    call.thread.write(area, &[0, core])?;
+    Ok(Reply::Return(0))
+}
