@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use regrow_core::{
     ByteCount, ClusterStatus, Content, Digest, ErrorKind, FileInfo, FilePath, JobId, JobInfo,
-    JobSpec, Request, Response, Result, StageSpec,
+    JobSpec, Request, Response, Result, StageSpec, UploadTicket,
 };
 
 use crate::{World, world::NO_LEADER};
@@ -57,8 +57,8 @@ impl World {
         }
     }
 
-    /// Writes a file of this size, when nothing is broken.
-    pub fn write(&mut self, at: &str, size: ByteCount) -> Result<Content> {
+    /// Gets the ticket for an upload.
+    pub fn begin_write(&mut self, at: &str, size: ByteCount) -> Result<UploadTicket> {
         let begin = Request::BeginUpload {
             path: path(at),
             size: Some(size),
@@ -66,6 +66,12 @@ impl World {
             only_if: Default::default(),
         };
         let Response::Upload(ticket) = self.ask(&begin)? else { panic!("no ticket for {at}") };
+        Ok(ticket)
+    }
+
+    /// Writes a file of this size, when nothing is broken.
+    pub fn write(&mut self, at: &str, size: ByteCount) -> Result<Content> {
+        let ticket = self.begin_write(at, size)?;
         let token = self.token();
         let content = Content { size, digest: Digest(token.0.to_be_bytes()) };
         let checkpoint = self.put(&ticket, content).expect("the ticket's worker can be reached");

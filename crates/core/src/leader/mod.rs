@@ -16,6 +16,7 @@ mod endings;
 mod eviction;
 mod explain;
 mod file_set;
+mod head_starts;
 mod inventory;
 mod jobs;
 mod lanes;

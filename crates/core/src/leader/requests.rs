@@ -15,6 +15,7 @@ pub(super) struct Clients {
     waiting: FxHashMap<RequestId, Wait>,
     /// The uploads that this leader has begun and not seen committed.
     pub(super) uploads: FxHashMap<StageId, Option<EarlyCopy>>,
+    pub(super) head_starts: super::head_starts::HeadStarts,
 }
 
 /// What a request is waiting for.

@@ -33,6 +33,7 @@ impl Core {
         let worker = self.workers.any_near(host, size.unwrap_or_default()).ok_or_else(|| {
             ErrorKind::TryAgain.because(format!("no worker is up to receive {path}; start one"))
         })?;
+        self.clients.head_starts.admit(path, size.unwrap_or_default(), self.now)?;
         let stage = self.next_stage_id();
         let expires = self.now + TICKET_LIFE;
         self.catalog.put_until(keys::ticket(object), &TicketRecord { stage, expires }, expires);

@@ -18,4 +18,5 @@ mod names;
 mod recipes;
 mod recovery;
 mod rig;
+mod runtimes;
 mod silence;
