@@ -40,6 +40,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [metadata-scale.md](metadata-scale.md): fifty million files, a thousand workers, and where one Raft group ends.
 - [heartbeats.md](heartbeats.md): sending them only in silence, and what that saves a leader of a thousand workers.
 - [client-silence.md](client-silence.md): telling a silent node from a busy one.
+- [tokens.md](tokens.md): scoped tokens, and why a worker asks the leader instead of checking a pass.
 - [local-launcher.md](local-launcher.md): why `regrow up` has no daemon.
 
 ## Checking

@@ -292,6 +292,8 @@ fn is_change(request: &Request) -> bool {
             | Request::AddRecipe { .. }
             | Request::Submit { .. }
             | Request::CancelJob { .. }
+            | Request::CreateToken { .. }
+            | Request::RevokeToken { .. }
     )
 }
 

@@ -56,6 +56,8 @@ struct Known {
     rotation: usize,
     /// How many tries in a row have failed because of TLS settings.
     mismatches: usize,
+    /// Those that have refused the token since a call last succeeded.
+    refusers: Vec<Arc<str>>,
 }
 
 struct Survey {
@@ -68,7 +70,13 @@ impl Coordinators {
     /// The coordinators at `addresses` (`host:port`). Nothing is connected yet.
     pub fn new(addresses: Vec<String>, token: Token, tls: Option<Tls>) -> Self {
         let members = addresses.into_iter().map(|at| (at.into(), OnceLock::new())).collect();
-        let known = Mutex::new(Known { members, presumed: 0, rotation: 0, mismatches: 0 });
+        let known = Mutex::new(Known {
+            members,
+            presumed: 0,
+            rotation: 0,
+            mismatches: 0,
+            refusers: Vec::new(),
+        });
         Self(Arc::new(Shared { token, tls, known, survey: tokio::sync::Mutex::default() }))
     }
 
@@ -78,6 +86,10 @@ impl Coordinators {
         let other = Self::new(self.addresses(), token, self.0.tls.clone());
         other.0.known.lock().presumed = presumed;
         other
+    }
+
+    pub(crate) fn token(&self) -> &Token {
+        &self.0.token
     }
 
     /// The addresses given, and any that hints have added.
@@ -95,18 +107,19 @@ impl Coordinators {
     ) -> Result<(Contact, T)> {
         let contact = self.presumed_leader()?;
         tokio::select! {
-            biased;
-            outcome = call(contact.client.clone()) => match outcome {
-                Ok(value) => {
-                    self.0.known.lock().mismatches = 0;
-                    Ok((contact, value))
+                    biased;
+                    outcome = call(contact.client.clone()) => match outcome {
+                        Ok(value) => {
+        let mut known = self.0.known.lock();
+        (known.mismatches, known.refusers) = Default::default();
+                            Ok((contact, value))
+                        }
+                        Err(status) => Err(self.turned_away(&contact, &status)),
+                    },
+                    () = self.superseded(&contact) => Err(ErrorKind::TryAgain.because(format!(
+                        "the coordinator at {} did not answer, and another leads", contact.address
+                    ))),
                 }
-                Err(status) => Err(self.turned_away(&contact, &status)),
-            },
-            () = self.superseded(&contact) => Err(ErrorKind::TryAgain.because(format!(
-                "the coordinator at {} did not answer, and another leads", contact.address
-            ))),
-        }
     }
 
     /// The coordinator to try next.
@@ -133,6 +146,10 @@ impl Coordinators {
         let error = explain(&contact.address, status);
         // One coordinator's bad certificate must not keep a client from the others.
         if is_mismatch(status) && known.mismatches < known.members.len() {
+            return Error { kind: ErrorKind::TryAgain, ..error };
+        }
+        // An address may have passed to another cluster, which refuses a token that is right.
+        if status.code() == Code::Unauthenticated && !known.most_refuse(&contact.address) {
             return Error { kind: ErrorKind::TryAgain, ..error };
         }
         error
@@ -228,6 +245,14 @@ impl Known {
         index
     }
 
+    /// Notes that the one at `address` has refused the token, and says whether a majority has.
+    fn most_refuse(&mut self, address: &Arc<str>) -> bool {
+        if !self.refusers.contains(address) {
+            self.refusers.push(address.clone());
+        }
+        self.refusers.len() * 2 > self.members.len()
+    }
+
     fn rotate(&mut self) {
         self.rotation = (self.rotation + 1) % self.members.len();
         if self.rotation == self.presumed {
@@ -242,7 +267,9 @@ fn explain(address: &str, status: &Status) -> Error {
     let cause = std::iter::successors(status.source(), |&error| error.source()).last();
     let why = cause.map_or_else(|| status.message().to_owned(), ToString::to_string);
     let (kind, advice) = match status.code() {
-        Code::Unauthenticated => (ErrorKind::Unauthorized, "; check `token_file`"),
+        Code::Unauthenticated | Code::PermissionDenied => {
+            (ErrorKind::Unauthorized, "; check `token_file`")
+        }
         Code::InvalidArgument | Code::OutOfRange => (ErrorKind::Invalid, ""),
         Code::FailedPrecondition => (ErrorKind::Failed, ""),
         _ if is_mismatch(status) => (ErrorKind::Failed, ""),

@@ -29,6 +29,7 @@ mod namespace;
 mod program;
 mod queries;
 mod read;
+mod tokens;
 mod write;
 
 pub use client::{Client, Patience, Progress};

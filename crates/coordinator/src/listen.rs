@@ -8,7 +8,7 @@ use std::{io, net::TcpStream, sync::Arc, time::Duration};
 use anyhow::Context;
 use futures::{StreamExt, future::ready};
 use regrow_proto::{
-    control::{CoordinatorServer, MESSAGE_BYTES_MAX, Require},
+    control::{CoordinatorServer, Identify, MESSAGE_BYTES_MAX, Require},
     tls::Stream,
 };
 use tokio::{net::TcpListener, runtime, sync::mpsc};
@@ -79,7 +79,7 @@ async fn serve(node: Arc<Node>, connections: mpsc::Receiver<TcpStream>) -> anyho
         // Only to free the connections of dead machines: the core judges who is lost.
         .http2_keepalive_interval(Some(Duration::from_secs(30)))
         .http2_keepalive_timeout(Some(Duration::from_secs(30)))
-        .add_service(InterceptedService::new(control, require.clone()))
+        .add_service(InterceptedService::new(control, Identify(node.token.clone())))
         .add_service(InterceptedService::new(peer::server(node), require))
         .serve_with_incoming(connections)
         .await

@@ -63,7 +63,7 @@ impl Gauges {
         if let Some((_, status)) = last.as_ref().filter(|(at, _)| at.elapsed() < STATUS_INTERVAL) {
             return Some(status.clone());
         }
-        let Ok(Ok(Response::Status(status))) = inbox.call(Request::Status).await? else {
+        let Ok(Ok(Response::Status(status))) = inbox.call(None, Request::Status).await? else {
             return None;
         };
         Some(last.insert((Instant::now(), status.into())).1.clone())

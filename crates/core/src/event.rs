@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Command, FileId, Report, Request, Response, Result, TaskId, Write};
+use crate::{
+    AttemptId, Command, FileId, Report, Request, Response, Result, TaskId, TokenId, Write,
+};
 
 /// Numbers a client's request while it waits for its answer. Chosen by the caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,6 +21,8 @@ pub struct SessionId(pub u64);
 pub enum Event {
     /// A client asks something. It gets exactly one [`Action::Reply`], if the core lives that long.
     Request(RequestId, Box<Request>),
+    /// As [`Self::Request`], from the holder of a genuine scoped token.
+    ScopedRequest(RequestId, TokenId, Box<Request>),
     /// A worker reports something.
     Report(SessionId, Report),
     /// A worker's connection has ended.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use hyper_util::rt::TokioIo;
-use regrow_core::{Command, Report, Response};
+use regrow_core::{Command, Report, Response, TokenId};
 use tonic::{
     Code, Request, Status,
     metadata::{Ascii, MetadataValue},
@@ -16,7 +16,7 @@ use tonic::{
     transport::{Channel, Endpoint, Uri},
 };
 
-use crate::{Tls, Token, WIRE_VERSION, tls::Stream};
+use crate::{Caller, Tls, Token, WIRE_VERSION, tls::Stream};
 
 #[allow(missing_docs, unreachable_pub, clippy::all, clippy::pedantic, clippy::restriction)]
 mod generated {
@@ -108,22 +108,52 @@ impl Interceptor for Present {
     }
 }
 
-/// Refuses each call that lacks the token or speaks another version, before its body is read.
+/// Refuses each call that lacks the cluster's token or speaks another version, before its body is
+/// read.
 #[derive(Clone)]
 pub struct Require(pub Token);
 
 impl Interceptor for Require {
     fn call(&mut self, request: Request<()>) -> Result<Request<()>, Status> {
-        let header = |name| request.metadata().get(name);
-        if !header(TOKEN_HEADER).is_some_and(|token| self.0.admits(token.as_bytes())) {
-            return Err(Status::unauthenticated("the cluster's token is missing or wrong"));
+        match caller_of(&self.0, &request)? {
+            Caller::Cluster => Ok(request),
+            Caller::Scoped(_) => Err(needs_cluster_token()),
         }
-        if header(VERSION_HEADER) != Some(&WIRE_VERSION.into()) {
-            let why = format!("this node speaks wire version {WIRE_VERSION}; use the same regrow");
-            return Err(Status::failed_precondition(why));
+    }
+}
+
+/// As [`Require`], but lets a scoped token through too. Each method must then ask [`holder_of`].
+#[derive(Clone)]
+pub struct Identify(pub Token);
+
+impl Interceptor for Identify {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        if let Caller::Scoped(holder) = caller_of(&self.0, &request)? {
+            request.extensions_mut().insert(holder);
         }
         Ok(request)
     }
+}
+
+/// The scoped token of a call that passed [`Identify`], or none for the cluster's.
+pub fn holder_of<T>(request: &Request<T>) -> Option<TokenId> {
+    request.extensions().get().copied()
+}
+
+/// How a call that is not for scoped tokens is refused.
+pub fn needs_cluster_token() -> Status {
+    Status::permission_denied("this needs the cluster's own token, not a scoped one")
+}
+
+fn caller_of(token: &Token, request: &Request<()>) -> Result<Caller, Status> {
+    let header = |name| request.metadata().get(name);
+    let caller = header(TOKEN_HEADER).and_then(|presented| token.identify(presented.as_bytes()));
+    let caller = caller.ok_or_else(|| Status::unauthenticated("the token is missing or wrong"))?;
+    if header(VERSION_HEADER) != Some(&WIRE_VERSION.into()) {
+        let why = format!("this node speaks wire version {WIRE_VERSION}; use the same regrow");
+        return Err(Status::failed_precondition(why));
+    }
+    Ok(caller)
 }
 
 /// How a coordinator that cannot answer turns a call away, with the leader's address if it knows it.

@@ -26,7 +26,7 @@ pub const PIECE_BYTES_MAX: usize = 1 << 20;
 pub struct Greeting {
     /// The caller's [`crate::WIRE_VERSION`].
     pub version: u32,
-    /// The cluster's token.
+    /// The cluster's token, or a scoped one.
     pub token: Token,
 }
 

@@ -12,7 +12,7 @@ pub mod tls;
 mod token;
 
 pub use tls::Tls;
-pub use token::Token;
+pub use token::{Caller, Token};
 
 /// Sent with every connection. Raise it with any change to a message, here or in the core.
 pub const WIRE_VERSION: u32 = 7;

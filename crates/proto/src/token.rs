@@ -11,6 +11,7 @@ use std::{
     str::FromStr,
 };
 
+use regrow_core::TokenId;
 use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
@@ -21,6 +22,15 @@ const DERIVATION_CONTEXT: &str = "regrow scoped token 1";
 /// A secret. It is never printed, and is compared in constant time.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Token(String);
+
+/// Whose token a connection has presented.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Caller {
+    /// The cluster's own, which may do anything.
+    Cluster,
+    /// A genuine scoped one, which may yet be revoked or unknown to the leader.
+    Scoped(TokenId),
+}
 
 impl Token {
     /// The S3 access key of the cluster's own token.
@@ -65,6 +75,16 @@ impl Token {
         self.id().unwrap_or(Self::CLUSTER_ACCESS_KEY)
     }
 
+    /// Who has presented these bytes, if this is the cluster's token and they are genuine.
+    pub fn identify(&self, presented: &[u8]) -> Option<Caller> {
+        if self.admits(presented) {
+            return Some(Caller::Cluster);
+        }
+        let (id, _) = str::from_utf8(presented).ok()?.split_once('.')?;
+        let holder = id.parse().ok()?;
+        self.derive(id).admits(presented).then_some(Caller::Scoped(holder))
+    }
+
     /// Whether `presented` is this token.
     pub fn admits(&self, presented: &[u8]) -> bool {
         self.0.as_bytes().ct_eq(presented).into()
@@ -92,5 +112,25 @@ impl FromStr for Token {
 impl fmt::Debug for Token {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Token(..)")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_clusters_token_makes_a_scoped_one_and_its_id_cannot_be_swapped() {
+        let (cluster, [one, other]) = (Token::generate(), [1, 2].map(|id| TokenId(id).to_string()));
+        let identify = |token: &str| cluster.identify(token.as_bytes());
+        let scoped = cluster.derive(&one);
+        assert_eq!(identify(cluster.expose()), Some(Caller::Cluster));
+        assert_eq!(identify(scoped.expose()), Some(Caller::Scoped(TokenId(1))));
+        assert_eq!((cluster.access_key(), scoped.access_key()), ("regrow", one.as_str()));
+
+        assert_eq!(identify(&scoped.expose().replacen(&one, &other, 1)), None);
+        assert_eq!(identify(scoped.derive(&other).expose()), None);
+        assert_eq!(identify(Token::generate().derive(&one).expose()), None);
+        assert_eq!((identify(&format!("{one}.")), identify("")), (None, None));
     }
 }

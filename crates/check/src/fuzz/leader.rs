@@ -10,8 +10,8 @@ use rand::{Rng, rngs::SmallRng};
 use regrow_core::{
     Action, AttemptId, AttemptResult, ByteCount, ByteRate, Checkpoint, ClusterId, Command, Content,
     Core, Digest, Epoch, Event, FileRef, Hello, JobSpec, Keep, Limits, MemoryStore, Outcome,
-    Recipe, RecipeRef, Report, Request, RequestId, Response, SessionId, Settings, Success,
-    WorkerInfo, policy,
+    Recipe, RecipeRef, Report, Request, RequestId, Response, Right, Scope, SessionId, Settings,
+    Success, TokenId, WorkerInfo, policy,
 };
 use serde::de::DeserializeOwned;
 
@@ -20,10 +20,13 @@ use crate::{blob::Blob, plan::Plan};
 
 const STEPS: usize = 300;
 const NEVER: u32 = u32::MAX;
+const HOLDER: TokenId = TokenId(2);
 
 struct World<'a> {
     random: &'a mut SmallRng,
     are_workers_hostile: bool,
+    /// Whether some requests come with the scoped token [`HOLDER`].
+    has_holder: bool,
     store: MemoryStore,
     core: Core,
     epoch: Epoch,
@@ -38,6 +41,7 @@ struct World<'a> {
 
 pub(super) fn case(random: &mut SmallRng, are_workers_hostile: bool) {
     let mut world = World::new(random, are_workers_hostile);
+    world.create_holder();
     (0..STEPS).for_each(|_| world.step());
 }
 
@@ -60,6 +64,7 @@ impl<'a> World<'a> {
         Self {
             random,
             are_workers_hostile,
+            has_holder: false,
             store,
             core,
             epoch,
@@ -69,6 +74,14 @@ impl<'a> World<'a> {
             outputs,
             due,
         }
+    }
+
+    fn create_holder(&mut self) {
+        let rights = [Right::Read, Right::Write, Right::Run].into_iter();
+        let scope = rights.fold(Scope::default(), |scope, right| scope.with(right, ["b", "c"]));
+        let (token, name) = (self.made_up(), "holder".into());
+        self.ask(Request::CreateToken { token, id: HOLDER, name, scope, life: None });
+        self.has_holder = true;
     }
 
     fn step(&mut self) {
@@ -116,7 +129,12 @@ impl<'a> World<'a> {
 
     fn ask(&mut self, request: Request) {
         self.numbers += 1;
-        self.handle(Event::Request(RequestId(self.numbers), Box::new(request)));
+        let (id, request) = (RequestId(self.numbers), Box::new(request));
+        let is_scoped = self.has_holder && self.random.random_ratio(1, 3);
+        self.handle(match is_scoped {
+            true => Event::ScopedRequest(id, HOLDER, request),
+            false => Event::Request(id, request),
+        });
     }
 
     /// A valid job, with a few of its fields made up.

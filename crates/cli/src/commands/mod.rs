@@ -17,6 +17,7 @@ mod progress;
 mod recipes;
 mod roles;
 mod status;
+mod tokens;
 mod views;
 
 use std::{process::ExitCode, time::Duration};
@@ -112,9 +113,9 @@ enum Command {
     /// Create a cluster of coordinators that were started by hand
     #[command(after_help = BY_HAND)]
     Init(operate::Init),
-    /// Make the token of a cluster that is started by hand
-    #[command(after_help = BY_HAND)]
-    Token(operate::MakeToken),
+    /// Create, list and revoke tokens that are limited to buckets, or make a new cluster's own
+    #[command(after_help = tokens::EXAMPLES)]
+    Token(tokens::Line),
     /// Make a private certificate authority, and a `tls` folder for each host
     Certificates(certificates::Certificates),
 }
@@ -159,6 +160,8 @@ enum ClientCommand {
     /// Add, remove or replace a coordinator
     #[command(subcommand)]
     Members(members::Command),
+    #[command(skip)]
+    Token(tokens::Command),
 }
 
 impl Line {
@@ -178,7 +181,10 @@ impl Line {
             Command::Gateway(gateway) => gateway.run(),
             Command::Init(init) => block_on(init.run()),
             Command::Certificates(certificates) => certificates.run(),
-            Command::Token(token) => token.run(),
+            Command::Token(tokens::Line { command: Some(command), .. }) => {
+                block_on(ClientCommand::Token(command).run(format, self.patience))
+            }
+            Command::Token(tokens::Line { file, .. }) => tokens::make_cluster_token(file),
         })
     }
 }
@@ -215,6 +221,7 @@ impl ClientCommand {
             Self::Drain(drain) => drain.run(client).await,
             Self::Check(check) => check.run(client, format).await,
             Self::Members(command) => command.run(client, format).await,
+            Self::Token(command) => command.run(client, format).await,
         }
     }
 }

@@ -1,30 +1,15 @@
-//! What an operator needs for real machines: `token`, `init`, `doctor` and `drain`.
+//! What an operator needs for real machines: `init`, `doctor` and `drain`.
 
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use regrow_client::{Client, Config};
 use regrow_core::{ByteRate, Settings};
-use regrow_proto::{Token, admin::AdminRequest};
+use regrow_proto::admin::AdminRequest;
 use regrow_sandbox::Finding;
 use serde_json::{Value, json};
 
 use super::output::{self, Format};
-
-#[derive(clap::Args, Debug)]
-pub(crate) struct MakeToken {
-    /// The file to create. Only its owner can read it
-    file: PathBuf,
-}
-
-impl MakeToken {
-    pub(crate) fn run(self) -> Result<()> {
-        let file = self.file.display();
-        let written = Token::generate().write(&self.file);
-        written.with_context(|| format!("cannot create the token file {file}"))?;
-        output::print(format_args!("Wrote {file}. Give a copy to every node and client."))
-    }
-}
 
 #[derive(clap::Args, Debug)]
 pub(crate) struct Init {

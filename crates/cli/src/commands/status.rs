@@ -101,9 +101,15 @@ async fn describe_all(
     others.dedup();
     answers.extend(describe(&others).await);
 
+    // One that refuses the token while others take it is a stranger at a coordinator's address.
+    let is_token_right = answers.iter().any(|(_, answer)| answer.is_ok());
+    let is_stranger =
+        |error: &regrow_core::Error| is_token_right && error.kind == ErrorKind::Unauthorized;
     let line = |(address, answer): (String, regrow_core::Result<_>)| match answer {
         Ok(status) => Ok(NodeLine::of_coordinator(address, status)),
-        Err(error) if error.is_retryable() => Ok(NodeLine::silent(Role::Coordinator, address)),
+        Err(error) if error.is_retryable() || is_stranger(&error) => {
+            Ok(NodeLine::silent(Role::Coordinator, address))
+        }
         Err(error) => Err(error.into()),
     };
     answers.into_iter().map(line).collect()

@@ -25,5 +25,6 @@ mod recipes;
 mod reruns;
 mod storage;
 mod tls;
+mod tokens;
 mod unpinned;
 mod wrong_storage;

@@ -108,6 +108,20 @@ async fn a_wrong_token_is_not_retried() {
 }
 
 #[tokio::test]
+async fn a_stranger_at_one_address_does_not_fail_a_call_but_a_refusal_by_most_does() {
+    let refusal = |_: &Request| Some(Err(tonic::Status::unauthenticated("not my token")));
+    let [stranger, other] =
+        [FakeCoordinator::scripted(refusal).await, FakeCoordinator::scripted(refusal).await];
+    let leader = FakeCoordinator::leader(|_| Ok(Response::Done)).await;
+    client_of(&[&stranger, &leader]).remove(&path()).await.unwrap();
+    assert_eq!(stranger.requests().len(), 1);
+
+    let addresses = vec![stranger.address, "127.0.0.1:1".into(), other.address];
+    let refused = Client::new(addresses, TOKEN.clone(), None).remove(&path()).await;
+    assert_eq!(refused.unwrap_err().kind, ErrorKind::Unauthorized);
+}
+
+#[tokio::test]
 async fn a_listing_goes_on_past_an_empty_page() {
     let leader = FakeCoordinator::leader(|request| {
         let Request::List { after, .. } = request else { panic!("{request:?}") };

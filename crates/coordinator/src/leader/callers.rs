@@ -11,7 +11,7 @@ use std::{
 
 use parking_lot::Mutex;
 use postcard::experimental::serialized_size;
-use regrow_core::{Command, Event, Report, Request, RequestId, SessionId};
+use regrow_core::{Command, Event, Report, Request, RequestId, SessionId, TokenId};
 use regrow_proto::control::{Answer, Commands, Reports};
 use tokio::sync::{mpsc, mpsc::error::SendTimeoutError, oneshot};
 use tonic::{Status, Streaming};
@@ -43,7 +43,7 @@ pub(crate) struct Inbox {
 type Reply = oneshot::Sender<Result<Answer, Status>>;
 
 pub(super) enum Input {
-    Call(Box<Request>, Reply),
+    Call(Option<TokenId>, Box<Request>, Reply),
     Opened(SessionId, Session),
     Reports(SessionId, Reports),
     Ended(SessionId),
@@ -67,9 +67,13 @@ impl Inbox {
     }
 
     /// The core's answer, or none if this coordinator stopped leading first.
-    pub(crate) async fn call(&self, request: Request) -> Option<Result<Answer, Status>> {
+    pub(crate) async fn call(
+        &self,
+        holder: Option<TokenId>,
+        request: Request,
+    ) -> Option<Result<Answer, Status>> {
         let (reply, answer) = oneshot::channel();
-        let call = Input::Call(Box::new(request), reply);
+        let call = Input::Call(holder, Box::new(request), reply);
         match self.inputs.send_timeout(call, QUEUE_DEADLINE).await {
             Ok(()) => answer.await.ok(),
             Err(SendTimeoutError::Timeout(_)) => Some(Err(overloaded())),
@@ -149,13 +153,17 @@ impl Callers {
     /// Turns an input into events for the core.
     pub(super) fn take(&mut self, input: Input, mut handle: impl FnMut(Event)) {
         match input {
-            Input::Call(_, reply) if self.calls.len() >= OPEN_CALLS_MAX => {
+            Input::Call(.., reply) if self.calls.len() >= OPEN_CALLS_MAX => {
                 _ = reply.send(Err(overloaded()));
             }
-            Input::Call(request, reply) => {
+            Input::Call(holder, request, reply) => {
                 self.calls_taken += 1;
-                self.calls.insert(RequestId(self.calls_taken), reply);
-                handle(Event::Request(RequestId(self.calls_taken), request));
+                let id = RequestId(self.calls_taken);
+                self.calls.insert(id, reply);
+                handle(match holder {
+                    None => Event::Request(id, request),
+                    Some(holder) => Event::ScopedRequest(id, holder, request),
+                });
             }
             Input::Opened(id, session) => _ = self.sessions.insert(id, session),
             Input::Reports(id, reports) => {
@@ -251,10 +259,10 @@ mod tests {
         let (inbox, mut inputs) = Inbox::new();
         let mut callers = Callers::default();
         for _ in 0..OPEN_CALLS_MAX {
-            callers.take(Input::Call(Box::new(Request::Status), oneshot::channel().0), drop);
+            callers.take(Input::Call(None, Box::new(Request::Status), oneshot::channel().0), drop);
         }
         let take = async { callers.take(inputs.recv().await.unwrap(), drop) };
-        let (outcome, ()) = tokio::join!(inbox.call(Request::Status), take);
+        let (outcome, ()) = tokio::join!(inbox.call(None, Request::Status), take);
         assert_eq!(outcome.unwrap().unwrap_err().code(), tonic::Code::ResourceExhausted);
     }
 

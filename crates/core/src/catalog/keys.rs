@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use super::records::*;
 use crate::{
     ContentHash, Epoch, FileId, JobId, Moment, ObjectId, RecipeId, RequestToken, Response, StageId,
-    StorageMark, TaskId, WallTime,
+    StorageMark, TaskId, TokenId, TokenInfo, WallTime,
 };
 
 /// The key of a record of type `T`, or a prefix of such keys.
@@ -93,6 +93,19 @@ pub(crate) fn as_recipe_use(key: &[u8]) -> Option<RecipeId> {
 /// How many times recipes bundle a program file.
 pub(crate) fn program(hash: ContentHash) -> Key<u32> {
     Key::new(b'P', &[&hash.0])
+}
+
+/// A scoped token that has shown that it has the bytes of a program file.
+pub(crate) fn program_holder(hash: ContentHash, holder: TokenId) -> Key<TokenId> {
+    Key::new(b'H', &[&hash.0, &holder.0.to_be_bytes()])
+}
+
+pub(crate) fn program_holders(hash: ContentHash) -> Key<TokenId> {
+    Key::new(b'H', &[&hash.0])
+}
+
+pub(crate) fn token(id: TokenId) -> Key<TokenInfo> {
+    Key::new(b'K', &[&id.0.to_be_bytes()])
 }
 
 /// A quarantined recipe, and why.

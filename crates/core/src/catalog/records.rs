@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Checkpoint, ClusterId, Content, ContentHash, FileId, FilePath, Incarnation, JobId, JobState,
-    Keep, Limits, Moment, Naming, Recipe, RecipeId, Seed, Settings, StageId, StageInfo, WallTime,
-    WorkerInfo, graph::Edge,
+    Keep, Limits, Moment, Naming, Recipe, RecipeId, Seed, Settings, StageId, StageInfo, TokenId,
+    WallTime, WorkerInfo, graph::Edge,
 };
 
 /// The version of the records and their keys.
@@ -77,6 +77,8 @@ pub(crate) enum RecipeUse {
 pub(crate) struct JobRecord {
     pub(crate) id: JobId,
     pub(crate) name: String,
+    /// The scoped token that started it, if one did.
+    pub(crate) owner: Option<TokenId>,
     pub(crate) submitted: Moment,
     pub(crate) ending: Option<(JobState, Moment)>,
     /// Their `tasks_saved` are filled in when the job ends.
@@ -104,6 +106,23 @@ pub(crate) enum Standing {
 pub(crate) struct TicketRecord {
     pub(crate) stage: StageId,
     pub(crate) expires: Moment,
+    pub(crate) scoped: Option<ScopedUpload>,
+}
+
+/// What the ticket of a scoped token is good for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ScopedUpload {
+    pub(crate) holder: TokenId,
+    pub(crate) path: FilePath,
+    pub(crate) step: UploadStep,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) enum UploadStep {
+    Begun,
+    /// A worker is receiving it, and no other may.
+    Sending,
+    Stored(Content, Checkpoint),
 }
 
 /// The part of a stage that never changes: with its [`TaskRecord`]s, the lineage of all its files.
@@ -123,6 +142,8 @@ pub(crate) struct StagePlan {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Program {
     pub(crate) job: JobId,
+    /// That of the job, whose record is not kept for as long as this.
+    pub(crate) owner: Option<TokenId>,
     pub(crate) recipe: RecipeId,
     pub(crate) arguments: Vec<String>,
     pub(crate) limits: Limits,

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::Core;
 use crate::{
-    Activity, ExposedStage, JobId, LostStage, Purpose, StageLabel,
+    Activity, ExposedStage, JobId, LostStage, Purpose, StageLabel, TokenId,
     graph::{File, Stage},
 };
 
@@ -18,10 +18,13 @@ const FILES_VISITED_MAX: usize = 4096;
 const ROWS_MAX: usize = 10;
 
 impl Core {
-    pub(super) fn activity(&self) -> Activity {
+    /// Of every job, or only of those of `owner`.
+    pub(super) fn activity(&self, owner: Option<TokenId>) -> Activity {
         let (mut lost, mut exposed) = (Vec::new(), Vec::new());
         for stage in self.graph.stages().take(STAGES_VISITED_MAX) {
-            if stage.plan.program.is_some() && stage.tally.durable < stage.tally.files {
+            let is_shown =
+                stage.plan.program.as_ref().is_some_and(|it| owner.is_none() || it.owner == owner);
+            if is_shown && stage.tally.durable < stage.tally.files {
                 lost.extend((stage.files_lost() > 0).then_some(stage));
                 let is_live = stage.tally.named_not_durable + stage.tally.in_use > 0;
                 exposed.extend((is_live || stage.status.is_held_by_job).then_some(stage));

@@ -32,7 +32,7 @@ impl Core {
         path.unwrap_or_else(|| format!("file {file}"))
     }
 
-    pub(super) fn lineage(&mut self, path: &FilePath) -> Result<Response> {
+    pub(super) fn lineage(&mut self, path: &FilePath) -> Result<Lineage> {
         let file = self.resolve(path)?;
         let needed = self.graph.needed_for([file], File::is_durable);
         let mut stages = Vec::new();
@@ -42,7 +42,7 @@ impl Core {
             frontier.extend(&stage.parents);
             stages.push(stage);
         }
-        Ok(Response::Lineage(Lineage { file: self.file_info(file), stages }))
+        Ok(Lineage { file: self.file_info(file), stages })
     }
 
     /// It loads nothing, so stages that have left RAM are left out.

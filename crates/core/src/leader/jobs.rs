@@ -14,8 +14,8 @@ use super::{
     requests::{Wait, page, page_size},
 };
 use crate::{
-    ErrorKind, JobFailure, JobId, JobInfo, JobSpec, JobState, Keep, RequestId, Response, Result,
-    StageId, StageInfo, TaskId,
+    ErrorKind, JobFailure, JobId, JobInfo, JobSpec, JobState, Keep, Page, RequestId, Response,
+    Result, StageId, StageInfo, TaskId, TokenId,
     catalog::{JobRecord, StageStatus, keys},
     graph::Stage,
 };
@@ -59,12 +59,13 @@ impl Jobs {
 }
 
 impl Core {
-    pub(super) fn submit(&mut self, spec: JobSpec) -> Result<Response> {
+    pub(super) fn submit(&mut self, spec: JobSpec, owner: Option<TokenId>) -> Result<Response> {
         let id = JobId(self.counters.last_job.0 + 1);
-        let planned = self.plan_job(id, &spec)?;
+        let planned = self.plan_job(id, owner, &spec)?;
         self.counters.last_job = id;
         let stages = planned.into_iter().map(|stage| self.create_stage(stage)).collect();
-        let record = JobRecord { id, name: spec.name, submitted: self.now, ending: None, stages };
+        let record =
+            JobRecord { id, name: spec.name, owner, submitted: self.now, ending: None, stages };
         self.catalog.put(keys::job(id), &record);
         self.catalog.put(keys::open_job(id), &id);
         self.open_job(record);
@@ -328,13 +329,20 @@ impl Core {
         self.describe_job(id)
     }
 
-    pub(super) fn list_jobs(&self, after: Option<&str>, limit: u32) -> Result<Response> {
+    /// Every job, or only those of `owner`.
+    pub(super) fn list_jobs(
+        &self,
+        after: Option<&str>,
+        limit: u32,
+        owner: Option<TokenId>,
+    ) -> Result<Response> {
         let after = after.map(str::parse).transpose();
         let after = after.map_err(|_| ErrorKind::Invalid.because("`after` is not a job's id"))?;
         let table = keys::job(JobId(0)).table();
         let found = self.catalog.scan(&table, after.map(keys::job).as_ref(), page_size(limit));
+        let Page { items, next } = page(found, limit, |(_, record)| record.id.to_string());
+        let own = items.into_iter().filter(|(_, record)| owner.is_none() || record.owner == owner);
         let brief = |(_, record)| JobInfo { stages: Vec::new(), ..self.job_info(record) };
-        let jobs = found.into_iter().map(brief).collect();
-        Ok(Response::Jobs(page(jobs, limit, |job| job.id.to_string())))
+        Ok(Response::Jobs(Page { items: own.map(brief).collect(), next }))
     }
 }

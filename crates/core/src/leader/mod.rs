@@ -7,6 +7,7 @@
 mod activity;
 mod buckets;
 mod checkpointer;
+mod clearance;
 mod collector;
 mod commit;
 mod copies;
@@ -34,9 +35,13 @@ mod recovery;
 mod requests;
 mod results;
 mod runs;
+mod scoped;
+mod scoped_jobs;
+mod scoped_listing;
 mod sessions;
 mod status;
 mod storage;
+mod tokens;
 mod upload_pace;
 mod uploads;
 
@@ -159,7 +164,10 @@ impl Core {
     pub fn handle(&mut self, elapsed: Duration, event: Event) {
         self.now = self.now.max(self.started + elapsed);
         match event {
-            Event::Request(id, request) => self.on_request(id, *request),
+            Event::Request(id, request) => self.on_request(id, None, *request),
+            Event::ScopedRequest(id, holder, request) => {
+                self.on_request(id, Some(holder), *request)
+            }
             Event::Report(session, report) => {
                 self.hasten_for(session, &report);
                 self.on_report(session, report);

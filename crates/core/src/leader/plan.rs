@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     ContentHash, Error, ErrorKind, FileId, FilePath, InputSource, JobId, JobSpec, Keep, Mapping,
-    Naming, Recipe, RecipeRef, Result, Seed, StageId, StageSpec,
+    Naming, Recipe, RecipeRef, Result, Seed, StageId, StageSpec, TokenId,
     catalog::{PART_PREFIX, Program, StagePlan, encode, keys},
     graph::{Edge, EdgeSource, File},
 };
@@ -49,7 +49,12 @@ pub(super) fn check_name(of_what: &str, name: &str) -> Result<()> {
 
 impl Core {
     /// The job's stages, each after those that it reads.
-    pub(super) fn plan_job(&mut self, job: JobId, spec: &JobSpec) -> Result<Vec<Planned>> {
+    pub(super) fn plan_job(
+        &mut self,
+        job: JobId,
+        owner: Option<TokenId>,
+        spec: &JobSpec,
+    ) -> Result<Vec<Planned>> {
         check_name("job", &spec.name)?;
         let count = spec.stages.len();
         require((1..=STAGES_MAX).contains(&count), || "a job has 1 to 10,000 stages".into())?;
@@ -63,7 +68,7 @@ impl Core {
             let in_stage = |error: Error| {
                 error.kind.because(format!("stage {:?}: {}", stage.name, error.message))
             };
-            let next = self.plan_stage(job, id, stage, &earlier).map_err(in_stage)?;
+            let next = self.plan_stage(job, owner, id, stage, &earlier).map_err(in_stage)?;
             for claim in claims_of(&next.plan.naming) {
                 let is_own = claims.rival_of(&claim).is_none();
                 let (Claim::Path(path) | Claim::Prefix(path)) = &claim;
@@ -94,6 +99,7 @@ impl Core {
     fn plan_stage(
         &mut self,
         job: JobId,
+        owner: Option<TokenId>,
         id: StageId,
         spec: &StageSpec,
         earlier: &BTreeMap<&str, EdgeSource>,
@@ -129,7 +135,8 @@ impl Core {
             (None, _) => Keep::Forever,
         };
         let seed = Seed::from(ContentHash::of(&encode(&(self.cluster, id))));
-        let program = Program { job, recipe: recipe.id(), arguments, limits: spec.limits, seed };
+        let program =
+            Program { job, owner, recipe: recipe.id(), arguments, limits: spec.limits, seed };
         let (name, program, outputs) = (spec.name.clone(), Some(program), spec.outputs);
         let plan = StagePlan { name, program, tasks, outputs, inputs, naming, keep };
         Ok(Planned { id, plan, recipe })

@@ -13,6 +13,10 @@ const LEASE: Duration = Duration::from_secs(5);
 /// The most holders that a reader is told of.
 const HOLDERS_OFFERED: usize = 3;
 
+pub(super) fn removed() -> Error {
+    ErrorKind::NotFound.because("the file was removed while it was being read")
+}
+
 impl Core {
     pub(super) fn open(
         &mut self,
@@ -31,8 +35,6 @@ impl Core {
         failed: &[String],
         wait: Duration,
     ) -> Result<Option<Response>> {
-        let removed =
-            || ErrorKind::NotFound.because("the file was removed while it was being read");
         if !self.load(file.stage) || self.graph.file(file).is_none() {
             return Err(removed());
         }

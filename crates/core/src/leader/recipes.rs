@@ -9,8 +9,8 @@ use super::{
     requests::{page, page_size},
 };
 use crate::{
-    ContentHash, ErrorKind, Fact, FilePath, Recipe, RecipeId, RecipeInfo, RecipeState, Response,
-    Result, TaskId,
+    ContentHash, ErrorKind, Fact, FilePath, Page, Recipe, RecipeId, RecipeInfo, RecipeState,
+    Response, Result, TaskId,
     catalog::{Catalog, RecipeRecord, RecipeUse, encode, keys},
 };
 
@@ -126,6 +126,7 @@ impl Core {
                 && let Ok(program) = self.resolve(&FilePath::of_program(file.hash))
             {
                 self.remove_name(program);
+                self.forget_holders(file.hash);
             }
         }
     }
@@ -160,7 +161,7 @@ impl Core {
         Ok(Response::Recipe(Box::new(self.recipe_info(self.find_recipe(name)?))))
     }
 
-    pub(super) fn list_recipes(&self, after: Option<&str>, limit: u32) -> Result<Response> {
+    pub(super) fn list_recipes(&self, after: Option<&str>, limit: u32) -> Result<Page<RecipeInfo>> {
         let after = after.map(str::parse).transpose();
         let after =
             after.map_err(|_| ErrorKind::Invalid.because("`after` is not a recipe's id"))?;
@@ -168,10 +169,10 @@ impl Core {
         let limit = limit.min(RECIPES_PER_PAGE_MAX);
         let found = self.catalog.scan(&table, after.map(keys::recipe).as_ref(), page_size(limit));
         let recipes = found.into_iter().map(|(_, record)| self.recipe_info(record)).collect();
-        Ok(Response::Recipes(page(recipes, limit, |recipe| recipe.id.to_string())))
+        Ok(page(recipes, limit, |recipe| recipe.id.to_string()))
     }
 
-    fn recipe_info(&self, record: RecipeRecord) -> RecipeInfo {
+    pub(super) fn recipe_info(&self, record: RecipeRecord) -> RecipeInfo {
         let id = record.recipe.id();
         let state = match self.graph.quarantined.get(&id) {
             Some(why) => RecipeState::Quarantined { why: why.clone() },

@@ -105,12 +105,16 @@ impl Core {
             return self.fail_job(task, kind, why, stderr);
         }
         let cause = format!("{}: {why}", self.describe_task(task));
+        let owner = self.graph[task.stage].plan.program().owner;
         let mut hopeless = vec![task];
         while let Some(task) = hopeless.pop() {
             let Some(run) = self.runs.by_task.get(&task) else { continue };
             if run.purpose == Purpose::First {
                 let why = format!("an input cannot be regrown: {cause}");
-                self.fail_job(task, ErrorKind::TryAgain, &why, stderr.clone());
+                // It may quote files that another owner cannot read.
+                let may_see = [None, owner].contains(&self.graph[task.stage].plan.program().owner);
+                let stderr = if may_see { stderr.clone() } else { String::new() };
+                self.fail_job(task, ErrorKind::TryAgain, &why, stderr);
                 continue;
             }
             self.remove_run(task);

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{Core, Timer, uploads::EarlyCopy};
 use crate::{
     Action, ErrorKind, FileId, JobId, Page, Precondition, Request, RequestId, RequestToken,
-    Response, Result, StageId, catalog::keys,
+    Response, Result, StageId, TokenId, catalog::keys,
 };
 
 #[derive(Default)]
@@ -26,8 +26,12 @@ pub(super) enum Wait {
 }
 
 impl Core {
-    pub(super) fn on_request(&mut self, id: RequestId, request: Request) {
-        match self.try_answer(id, request) {
+    pub(super) fn on_request(&mut self, id: RequestId, holder: Option<TokenId>, request: Request) {
+        let answer = match holder {
+            None => self.try_answer(id, request),
+            Some(holder) => self.answer_scoped(id, holder, request),
+        };
+        match answer {
             Ok(None) => {}
             Ok(Some(response)) => self.actions.push(Action::Reply(id, Ok(response))),
             Err(error) => self.actions.push(Action::Reply(id, Err(error))),
@@ -35,7 +39,11 @@ impl Core {
     }
 
     /// The response, or none if the request now waits.
-    fn try_answer(&mut self, id: RequestId, request: Request) -> Result<Option<Response>> {
+    pub(super) fn try_answer(
+        &mut self,
+        id: RequestId,
+        request: Request,
+    ) -> Result<Option<Response>> {
         let response = match request {
             Request::Open { path, wait } => return self.open(id, &path, wait),
             Request::Locate { file, failed, wait } => return self.locate(id, file, &failed, wait),
@@ -62,11 +70,13 @@ impl Core {
                 self.once(token, |core| core.add_recipe(name, recipe))?
             }
             Request::ShowRecipe { name } => self.show_recipe(&name)?,
-            Request::ListRecipes { after, limit } => self.list_recipes(after.as_deref(), limit)?,
-            Request::Submit { token, job } => self.once(token, |core| core.submit(job))?,
-            Request::ListJobs { after, limit } => self.list_jobs(after.as_deref(), limit)?,
+            Request::ListRecipes { after, limit } => {
+                Response::Recipes(self.list_recipes(after.as_deref(), limit)?)
+            }
+            Request::Submit { token, job } => self.once(token, |core| core.submit(job, None))?,
+            Request::ListJobs { after, limit } => self.list_jobs(after.as_deref(), limit, None)?,
             Request::CancelJob { job } => self.cancel_job(job)?,
-            Request::Lineage { path } => self.lineage(&path)?,
+            Request::Lineage { path } => Response::Lineage(self.lineage(&path)?),
             Request::Explain { path } => self.explain(&path)?,
             Request::ListCheckpoints { after } => self.list_checkpoints(after.as_deref())?,
             Request::ListObjects { after } => self.list_objects(after.as_deref())?,
@@ -89,15 +99,21 @@ impl Core {
             Request::RemoveBucket { token, bucket } => {
                 self.once(token, |core| core.remove_bucket(bucket))?
             }
-            Request::Activity => Response::Activity(Box::new(self.activity())),
+            Request::Activity => Response::Activity(Box::new(self.activity(None))),
             Request::JobStages { job } => self.job_stages(job)?,
+            Request::CreateToken { token, id, name, scope, life } => {
+                self.once(token, |core| core.create_token(id, name, scope, life))?
+            }
+            Request::ListTokens { after } => self.list_tokens(after.as_deref())?,
+            Request::RevokeToken { id, cancel_jobs } => self.revoke_token(id, cancel_jobs)?,
+            Request::Clear { holder, access } => self.clear(holder, access)?,
             Request::Status => Response::Status(Box::new(self.status())),
         };
         Ok(Some(response))
     }
 
     /// Makes a change unless it has been made under this token, and answers as it did then.
-    fn once(
+    pub(super) fn once(
         &mut self,
         token: RequestToken,
         change: impl FnOnce(&mut Self) -> Result<Response>,

@@ -6,7 +6,7 @@ use super::{Core, Timer, namespace::Claim};
 use crate::{
     ByteCount, Checkpoint, Command, Content, ErrorKind, FileId, FilePath, FileRef, Keep, Naming,
     ObjectId, Precondition, Response, Result, SessionId, StageId, TaskId, UploadTicket,
-    catalog::{StagePlan, StageStatus, TaskRecord, TicketRecord, keys},
+    catalog::{ScopedUpload, StagePlan, StageStatus, TaskRecord, TicketRecord, keys},
     graph::Stage,
 };
 
@@ -29,6 +29,16 @@ impl Core {
         only_if: Precondition,
     ) -> Result<Response> {
         self.check_writable(path, only_if)?;
+        self.issue_ticket(path, size, host, None)
+    }
+
+    pub(super) fn issue_ticket(
+        &mut self,
+        path: &FilePath,
+        size: Option<ByteCount>,
+        host: &str,
+        scoped: Option<ScopedUpload>,
+    ) -> Result<Response> {
         let object = ObjectId { epoch: self.epoch, sequence: self.next_sequence() };
         let worker = self.workers.any_near(host, size.unwrap_or_default()).ok_or_else(|| {
             ErrorKind::TryAgain.because(format!("no worker is up to receive {path}; start one"))
@@ -36,7 +46,8 @@ impl Core {
         self.clients.head_starts.admit(path, size.unwrap_or_default(), self.now)?;
         let stage = self.next_stage_id();
         let expires = self.now + TICKET_LIFE;
-        self.catalog.put_until(keys::ticket(object), &TicketRecord { stage, expires }, expires);
+        let record = TicketRecord { stage, expires, scoped };
+        self.catalog.put_until(keys::ticket(object), &record, expires);
         self.clients.uploads.insert(stage, None);
         self.after(COPY_PATIENCE, Timer::UploadAbandoned(stage));
         let file = FileId { stage, task: 0, output: 0 };
@@ -93,7 +104,7 @@ impl Core {
         only_if: Precondition,
     ) -> Result<Response> {
         let ticket = keys::ticket(checkpoint.object);
-        let Some(TicketRecord { stage, expires }) = self.catalog.get(&ticket) else {
+        let Some(TicketRecord { stage, expires, .. }) = self.catalog.get(&ticket) else {
             let why = format!("the upload of {path} has expired; send it again");
             return Err(ErrorKind::TryAgain.because(why));
         };

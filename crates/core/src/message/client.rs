@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Activity, BucketInfo, ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage,
-    LineageStage, Listed, RecipeInfo, RecordedCheckpoint,
+    LineageStage, Listed, RecipeInfo, RecordedCheckpoint, TokenInfo,
 };
 use crate::{
-    BucketName, ByteCount, Checkpoint, Content, Digest, FileId, FilePath, JobId, JobSpec, ObjectId,
-    Peer, Recipe, RequestToken, Source, StorageMark,
+    BucketName, ByteCount, Checkpoint, Content, ContentHash, Digest, FileId, FilePath, FileRef,
+    JobId, JobSpec, ObjectId, Peer, Recipe, RequestToken, Scope, Source, StorageMark, TokenId,
 };
 
 /// A client's request. Each is safe to retry: one that changes something carries a token, and is
@@ -101,6 +101,33 @@ pub enum Request {
     Activity,
     /// Those of a job's stages that are in the leader's RAM. Gives [`Response::Stages`].
     JobStages { job: JobId },
+    /// Creates a scoped token, under an id that has never been used. Gives [`Response::Token`].
+    CreateToken {
+        token: RequestToken,
+        id: TokenId,
+        name: String,
+        scope: Scope,
+        life: Option<Duration>,
+    },
+    /// Scoped tokens, in the order of their ids. Gives [`Response::Tokens`].
+    ListTokens { after: Option<String> },
+    /// Refuses a scoped token from now on. Gives [`Response::Token`].
+    RevokeToken { id: TokenId, cancel_jobs: bool },
+    /// A worker asks whether the `holder` of a scoped token may have `access`.
+    /// Gives [`Response::Cleared`], with the hash that an upload must have if its path names one.
+    Clear { holder: TokenId, access: Access },
+}
+
+/// What the holder of a scoped token wants of a worker.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Access {
+    /// To read a file, from this checkpoint if the worker has no copy.
+    Read { file: FileRef, checkpoint: Option<Checkpoint> },
+    /// To send the bytes for a ticket, which it may do once.
+    Put { token: RequestToken, file: FileId, object: ObjectId },
+    /// To commit these bytes, which the worker has made durable for it.
+    Stored { content: Content, checkpoint: Checkpoint },
 }
 
 impl Request {
@@ -137,6 +164,9 @@ pub enum Response {
     Buckets(Page<BucketInfo>),
     Activity(Box<Activity>),
     Stages(Vec<LineageStage>),
+    Token(Box<TokenInfo>),
+    Tokens(Page<TokenInfo>),
+    Cleared(Option<ContentHash>),
 }
 
 /// What an upload's path must name at the moment of its commit. Whatever this says, a path is

@@ -7,11 +7,11 @@ mod views;
 mod worker;
 
 pub use activity::{Activity, ExposedStage, LostStage, StageLabel};
-pub use client::{Located, Page, Precondition, Request, Response, UploadTicket};
+pub use client::{Access, Located, Page, Precondition, Request, Response, UploadTicket};
 pub use views::{
     BucketInfo, CheckpointStatus, ClusterStatus, Entry, Explanation, FileInfo, JobFailure, JobInfo,
     JobState, Lineage, LineageInput, LineageStage, Listed, RecipeInfo, RecordedCheckpoint,
-    StageInfo, Totals, WorkerStatus,
+    StageInfo, TokenInfo, TokenState, Totals, WorkerStatus,
 };
 pub use worker::{
     Addresses, AttemptKey, AttemptResult, Command, Follows, Hello, Input, Outcome, Purpose, Report,

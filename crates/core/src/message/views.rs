@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::{Addresses, WorkerInfo};
 use crate::{
     BucketName, ByteCount, ByteRate, Checkpoint, ClusterId, Content, Digest, Epoch, Error, FileId,
-    FilePath, FileRef, JobId, Mapping, Recipe, RecipeId, RecipeState, Settings, StageId, WallTime,
+    FilePath, FileRef, JobId, Mapping, Recipe, RecipeId, RecipeState, Scope, Settings, StageId,
+    TokenId, WallTime,
 };
 
 /// One line of a listing.
@@ -104,6 +105,32 @@ pub struct RecipeInfo {
     pub recipe: Recipe,
     /// How far it is trusted.
     pub state: RecipeState,
+}
+
+/// A scoped token, without its secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TokenInfo {
+    /// Its id.
+    pub id: TokenId,
+    /// A label for people. It need not be unique.
+    pub name: String,
+    /// What it may do.
+    pub scope: Scope,
+    /// When it expires, if it does.
+    pub expires: Option<WallTime>,
+    /// Whether it may be used.
+    pub state: TokenState,
+}
+
+/// Whether a scoped token may be used. One that may not never may again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TokenState {
+    /// It may.
+    Valid,
+    /// A leader has seen its time pass.
+    Expired,
+    /// An operator has ended it.
+    Revoked,
 }
 
 /// A job and its progress.

@@ -25,7 +25,7 @@ pub enum ErrorKind {
     Refused,
     /// A program or a job failed, or local I/O did.
     Failed,
-    /// The token is missing or wrong.
+    /// The token is missing, wrong or revoked, or does not allow this.
     Unauthorized,
     /// It cannot be done now. The same request may succeed later.
     TryAgain,

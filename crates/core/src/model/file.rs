@@ -24,7 +24,7 @@ pub struct FileRef {
 }
 
 /// Where in durable storage a file is. The bytes of that range describe themselves.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Checkpoint {
     /// The object, which may hold other files too.
     pub object: ObjectId,

@@ -9,6 +9,7 @@ mod interpreter;
 mod job;
 mod path;
 mod recipe;
+mod scope;
 mod settings;
 mod units;
 #[cfg(target_arch = "x86_64")]
@@ -24,5 +25,6 @@ pub use ids::{
 pub use job::{InputSource, InputSpec, JobSpec, Keep, Mapping, Naming, RecipeRef, StageSpec};
 pub use path::{BucketName, FilePath, PROGRAMS_BUCKET, RUNTIME_BUCKET};
 pub use recipe::{BundleFile, Limits, Recipe, RecipeId, RecipeState};
+pub use scope::{Right, Scope, TokenId};
 pub use settings::Settings;
 pub use units::{ByteCount, ByteRate, Moment, WallTime};

@@ -157,7 +157,8 @@ where
     }
 }
 
-/// A time of day by a leader's clock. It is shown to people and to their tools, and decides nothing.
+/// A time of day by a leader's clock. It is shown to people and to their tools, and decides only
+/// when a token expires.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WallTime {
     /// The time since the start of 1970, in UTC.

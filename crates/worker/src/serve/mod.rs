@@ -1,5 +1,6 @@
 //! The worker's side of the data protocol: accepting connections and reading their requests.
 
+mod clearance;
 mod forward;
 mod put;
 mod read;
@@ -9,7 +10,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use regrow_core::{ErrorKind, Result};
 use regrow_proto::{
-    WIRE_VERSION,
+    Caller, WIRE_VERSION,
     data::{DataReply, DataRequest, Greeting, REQUEST_BYTES_MAX, read_frame, write_frame},
 };
 use regrow_web::RequestTimer;
@@ -21,6 +22,7 @@ use tokio::{
 
 pub(crate) use self::socket::DataPort;
 use self::{
+    clearance::ClearedReads,
     forward::Recipients,
     socket::{Listener, Socket},
 };
@@ -46,6 +48,7 @@ pub(crate) struct Server {
     worker: Arc<Worker>,
     streams: Semaphore,
     recipients: Recipients,
+    cleared: ClearedReads,
 }
 
 /// One caller.
@@ -63,6 +66,7 @@ impl Server {
             worker,
             streams: Semaphore::new(STREAMS_MAX),
             recipients: Recipients::default(),
+            cleared: ClearedReads::default(),
         })
     }
 
@@ -95,13 +99,18 @@ impl Server {
 
     async fn converse<S: Socket>(&self, caller: &mut Connection<S>) -> io::Result<()> {
         let greeting = timeout(GREETING_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX));
-        if let Err(error) = self.check(&greeting.await??) {
-            return caller.turn_away(error).await;
-        }
+        let who = match self.check(&greeting.await??) {
+            Ok(who) => who,
+            Err(error) => return caller.turn_away(error).await,
+        };
         loop {
             let request =
                 timeout(IDLE_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX)).await??;
             let timer = RequestTimer::start(crate::metrics::kind_of(&request));
+            if let Err(error) = self.clear_request(who, &request).await {
+                timer.finish(false);
+                return caller.turn_away(error).await;
+            }
             match request {
                 DataRequest::Read { file, chunks, with_digests, checkpoint } => {
                     self.read(caller, file, chunks, with_digests, checkpoint).await?;
@@ -112,7 +121,7 @@ impl Server {
                 DataRequest::Map(file) => self.map(caller, file).await?,
                 DataRequest::Put { file, object, keep } => {
                     // Boxed, so that an idle connection is not as large as an upload.
-                    match Box::pin(self.put(caller, file, object, keep)).await {
+                    match Box::pin(self.put(caller, who, file, object, keep)).await {
                         Ok(stored) => caller.reply(Ok(stored)).await?,
                         Err(error) => {
                             timer.finish(false);
@@ -125,16 +134,15 @@ impl Server {
         }
     }
 
-    fn check(&self, greeting: &Greeting) -> Result<()> {
-        if !self.worker.token.admits(greeting.token.expose().as_bytes()) {
-            return Err(ErrorKind::Unauthorized.because("the cluster's token is wrong"));
-        }
+    fn check(&self, greeting: &Greeting) -> Result<Caller> {
+        let who = self.worker.token.identify(greeting.token.expose().as_bytes());
+        let who = who.ok_or_else(|| ErrorKind::Unauthorized.because("the token is wrong"))?;
         if greeting.version != WIRE_VERSION {
             let why =
                 format!("this worker speaks wire version {WIRE_VERSION}; use the same regrow");
             return Err(ErrorKind::Invalid.because(why));
         }
-        Ok(())
+        Ok(who)
     }
 
     async fn stream_place(&self) -> Result<SemaphorePermit<'_>> {

@@ -3,9 +3,12 @@
 use std::{io, io::Write, sync::Arc};
 
 use bytes::{BufMut, Bytes};
-use regrow_core::{ByteCount, ErrorKind, FileId, FileRef, ObjectId, Result};
+use regrow_core::{Access, ByteCount, ErrorKind, FileId, FileRef, ObjectId, RequestToken, Result};
 use regrow_durable::Compression;
-use regrow_proto::data::{DataReply, PIECE_BYTES_MAX, REQUEST_BYTES_MAX, read_frame};
+use regrow_proto::{
+    Caller,
+    data::{DataReply, PIECE_BYTES_MAX, REQUEST_BYTES_MAX, read_frame},
+};
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use super::{Connection, STALL_DEADLINE, Server, Socket};
@@ -16,6 +19,7 @@ impl Server {
     pub(super) async fn put<S: Socket>(
         &self,
         caller: &mut Connection<S>,
+        who: Caller,
         id: FileId,
         object: ObjectId,
         keep: bool,
@@ -24,20 +28,29 @@ impl Server {
         let broken = |error: io::Error| {
             ErrorKind::TryAgain.because(format!("the upload of file {id} broke off: {error}"))
         };
+        let put = Access::Put { token: RequestToken(rand::random()), file: id, object };
+        let promised = self.clear(who, put).await?;
         let _place = self.stream_place().await?;
         let storage = self.worker.storage()?;
         let receive = async {
             let mut writer = storage.checkpoints.stream(object, Compression::WhenItPays);
             let mut draft = keep.then(|| Draft::create(&self.worker.tmpfs).ok()).flatten();
+            let mut hasher = promised.map(|_| blake3::Hasher::new());
             while let Some(piece) = within_deadline(caller.next_piece()).await.map_err(broken)? {
                 draft = draft.and_then(|draft| self.append_if_easy(draft, &piece));
+                hasher.as_mut().map(|hasher| hasher.update(&piece));
                 writer.write(piece).await?;
             }
             let declared = within_deadline(read_frame(&mut caller.0, REQUEST_BYTES_MAX));
             let content = declared.await.map_err(broken)?;
+            if hasher.map(|hasher| *hasher.finalize().as_bytes()) != promised.map(|hash| hash.0) {
+                let why = format!("the bytes of file {id} do not have the hash that names them");
+                return Err(ErrorKind::Invalid.because(why));
+            }
             Ok((draft, content, writer.finish(content).await?))
         };
         let (draft, content, (checkpoint, digests)) = storage.write(&self.worker, receive).await?;
+        self.clear(who, Access::Stored { content, checkpoint }).await?;
         if let Some(copy) = draft.and_then(|draft| draft.seal(Arc::new(digests)).ok()) {
             self.worker.holdings.keep(storage.cluster, FileRef { id, content }, &copy);
         }
