@@ -17,8 +17,10 @@ from .errors import (
 )
 from .jobs import Job
 from .local import LocalCluster, default_client, local_cluster, submit
+from .reader import Reader
 from .recipes import Input, Recipe, Stage, broadcast, gather, one_to_one, recipe, shuffle
 from .views import Entry, FileInfo, JobInfo, LineageStage, Status
+from .writer import Writer
 
 __all__ = [
     "Client",
@@ -36,6 +38,7 @@ __all__ = [
     "LineageStage",
     "LocalCluster",
     "NotFound",
+    "Reader",
     "Recipe",
     "RecipeRefused",
     "Stage",
@@ -43,6 +46,7 @@ __all__ = [
     "TaskFailed",
     "TryAgain",
     "Unauthorized",
+    "Writer",
     "__version__",
     "broadcast",
     "default_client",

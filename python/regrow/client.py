@@ -2,13 +2,14 @@
 
 import os
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal, overload
 
 from . import _native
 from .jobs import Job
 from .reader import Reader
 from .recipes import Stage
 from .views import Entry, FileInfo, LineageStage, Status
+from .writer import Writer
 
 LocalPath = str | os.PathLike[str]
 
@@ -63,9 +64,18 @@ class Client:
         start, end, _ = slice(start, end).indices(file.size)
         return memoryview(file.buffer(start, end))
 
-    def open(self, path: str) -> Reader:
-        """Opens a file."""
-        return Reader(self, path)
+    @overload
+    def open(self, path: str, mode: Literal["rb"] = "rb") -> Reader: ...
+    @overload
+    def open(self, path: str, mode: Literal["wb", "xb"]) -> Writer: ...
+    def open(self, path: str, mode: str = "rb") -> Reader | Writer:
+        """Opens a file to read, or a new one to write in bounded memory, which `close` saves.
+
+        With "xb" it replaces no file, even in a bucket that allows overwrites.
+        """
+        if mode not in ("rb", "wb", "xb"):
+            raise ValueError(f'cannot open {path} as {mode!r}; use "rb", "wb" or "xb"')
+        return Reader(self, path) if mode == "rb" else Writer(self, path, exclusive=mode == "xb")
 
     def get(self, path: str, local: LocalPath) -> int:
         """Copies a file to `local`, which then holds all of it or what it held before."""

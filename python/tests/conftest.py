@@ -3,9 +3,11 @@
 import uuid
 from collections.abc import Iterator
 
+import fsspec
 import pytest
 
 import regrow
+from regrow.fsspec import RegrowFileSystem
 
 
 @pytest.fixture(scope="module")
@@ -19,3 +21,10 @@ def cluster() -> Iterator[regrow.LocalCluster]:
 def bucket() -> str:
     """The name of a bucket that no other test uses, without a slash."""
     return f"test-{uuid.uuid4().hex[:12]}"
+
+
+@pytest.fixture
+def fs(cluster: regrow.LocalCluster) -> RegrowFileSystem:
+    """The default cluster, as `regrow://`. A checkout has no entry point to register it."""
+    fsspec.register_implementation("regrow", RegrowFileSystem, clobber=True)
+    return fsspec.filesystem("regrow")

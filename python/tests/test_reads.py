@@ -146,9 +146,9 @@ def test_an_open_file_never_reads_the_file_that_took_its_path(cluster, client, p
     if file.is_mapped:
         assert file.read() == DATA
     else:
-        with pytest.raises(OSError, match="removed|overwritten"):
+        with pytest.raises(OSError, match=r"removed|overwritten"):
             file.read()
-    with pytest.raises(OSError, match="removed|overwritten"):
+    with pytest.raises(OSError, match=r"removed|overwritten"):
         pickle.loads(sent).read()
 
 
@@ -200,6 +200,18 @@ def test_a_buffer_and_an_open_file_keep_their_bytes_whatever_stops_their_worker(
         if fault == signal.SIGSTOP:
             os.kill(worker, signal.SIGCONT)
     assert bytes(view) == DATA and file.read() == DATA, "with the whole cluster gone"
+
+
+def test_a_read_that_fails_can_be_tried_again_and_skips_nothing():
+    with regrow.local_cluster(workers=1, coordinators=1, memory="128MiB") as cluster:
+        cluster.put("/b/held", DATA)
+        file = regrow.Client(cluster.config, remote=True, patience_s=3).open("/b/held")
+        first = file.read(100)
+        cluster.kill("worker-0")
+        with pytest.raises(regrow.TryAgain):
+            file.read(3 * MIB)
+        cluster.heal()
+        assert first + file.read() == DATA
 
 
 def test_other_threads_run_while_a_read_waits():

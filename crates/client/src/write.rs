@@ -63,6 +63,18 @@ impl Client {
         self.put(Put::of_file(local, path).await?, progress).await
     }
 
+    /// As [`Self::put_bytes_if`], for an open file of `size` bytes whose position is at its start.
+    pub async fn put_open_file_if(
+        &self,
+        file: std::fs::File,
+        size: ByteCount,
+        path: &FilePath,
+        only_if: Precondition,
+    ) -> Result<FileInfo> {
+        let put = Put::new(Origin::File(file.into()), Some(size), path);
+        self.put(Put { only_if, ..put }, |_| {}).await
+    }
+
     /// Saves all that `stream` gives, which must be `size` bytes if that is known. A stream cannot
     /// be replayed, so a failure after its first byte is a retryable error.
     pub async fn put_stream(

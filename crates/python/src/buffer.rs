@@ -31,14 +31,26 @@ impl Buffer {
     }
 }
 
-/// The bytes of a Python object, to be filled without the GIL, as `os.readv` would.
+/// The bytes of a Python object, for use without the GIL, as `os.write` would.
+pub(crate) fn readable(buffer: &PyBuffer<u8>) -> PyResult<&[u8]> {
+    match buffer.len_bytes() {
+        0 => Ok(&[]),
+        // SAFETY: an object neither moves nor frees its memory while a buffer of it is held.
+        length if buffer.is_c_contiguous() => {
+            Ok(unsafe { slice::from_raw_parts(buffer.buf_ptr().cast(), length) })
+        }
+        _ => Err(PyValueError::new_err("the buffer must be contiguous")),
+    }
+}
+
+/// The same, to be filled as `os.readv` would.
 pub(crate) fn writable(buffer: &mut PyBuffer<u8>) -> PyResult<&mut [u8]> {
     match buffer.len_bytes() {
         _ if buffer.readonly() || !buffer.is_c_contiguous() => {
             Err(PyValueError::new_err("the buffer must be writable and contiguous"))
         }
         0 => Ok(&mut []),
-        // SAFETY: an object neither moves nor frees its memory while a buffer of it is held.
+        // SAFETY: as above, and its owner allows writing.
         length => Ok(unsafe { slice::from_raw_parts_mut(buffer.buf_ptr().cast(), length) }),
     }
 }

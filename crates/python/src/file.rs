@@ -1,10 +1,10 @@
 //! `_native.File`: reads of one file, whatever becomes of its path or of the process that opened it.
 
-use pyo3::{buffer::PyBuffer, exceptions::PyValueError, prelude::*, types::PyBytes};
+use pyo3::{exceptions::PyValueError, prelude::*, types::PyBytes};
 use regrow_core::{FilePath, FileRef};
 
 use crate::{
-    buffer::{Buffer, writable},
+    buffer::Buffer,
     client::Client,
     error::file_path,
     runtime::{PerProcess, wait},
@@ -24,6 +24,19 @@ impl File {
     fn opened(&self, py: Python<'_>) -> PyResult<regrow_client::File> {
         let client = self.client.get().connected(py)?;
         self.opened.get(py, || Ok(client.reopen(&self.path, self.file)))
+    }
+
+    /// Fills `target` from `start`, or as much of it as the file has left, and says how much.
+    pub(crate) fn fill(&self, py: Python<'_>, start: u64, target: &mut [u8]) -> PyResult<usize> {
+        let mut reader = self.opened(py)?.reader(start..start.saturating_add(target.len() as u64));
+        wait(py, async move {
+            let mut filled = 0;
+            while let Some(piece) = reader.next().await? {
+                target[filled..filled + piece.len()].copy_from_slice(piece);
+                filled += piece.len();
+            }
+            Ok(filled)
+        })
     }
 }
 
@@ -65,7 +78,7 @@ impl File {
     }
 
     #[getter]
-    fn size(&self) -> u64 {
+    pub(crate) fn size(&self) -> u64 {
         self.file.content.size.0
     }
 
@@ -80,35 +93,13 @@ impl File {
     }
 
     /// A range, cut at the file's end. It is not copied if a worker on this machine holds the file.
-    fn buffer(&self, py: Python<'_>, start: u64, end: u64) -> PyResult<Buffer> {
+    pub(crate) fn buffer(&self, py: Python<'_>, start: u64, end: u64) -> PyResult<Buffer> {
         wait(py, self.opened(py)?.read_at_once(start..end)).map(Buffer)
     }
 
     /// A range, cut at the file's end, copied once.
     fn read<'py>(&self, py: Python<'py>, start: u64, end: u64) -> PyResult<Bound<'py, PyBytes>> {
-        let (file, length) = (self.opened(py)?, end.min(self.size()).saturating_sub(start));
-        PyBytes::new_with(py, length as usize, |target| fill(py, &file, start, target).map(drop))
+        let length = end.min(self.size()).saturating_sub(start);
+        PyBytes::new_with(py, length as usize, |target| self.fill(py, start, target).map(drop))
     }
-
-    /// Fills `target` from `start`, or as much of it as the file has left, and says how much.
-    fn read_into(&self, py: Python<'_>, start: u64, mut target: PyBuffer<u8>) -> PyResult<usize> {
-        fill(py, &self.opened(py)?, start, writable(&mut target)?)
-    }
-}
-
-fn fill(
-    py: Python<'_>,
-    file: &regrow_client::File,
-    start: u64,
-    target: &mut [u8],
-) -> PyResult<usize> {
-    wait(py, async {
-        let mut reader = file.reader(start..start.saturating_add(target.len() as u64));
-        let mut filled = 0;
-        while let Some(piece) = reader.next().await? {
-            target[filled..filled + piece.len()].copy_from_slice(piece);
-            filled += piece.len();
-        }
-        Ok(filled)
-    })
 }

@@ -5,9 +5,12 @@
 
 mod buffer;
 mod client;
+mod cursor;
+mod draft;
 mod error;
 mod file;
 mod runtime;
+mod tree;
 mod views;
 
 use pyo3::prelude::*;
@@ -18,5 +21,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<client::Client>()?;
     module.add_class::<buffer::Buffer>()?;
     module.add_class::<file::File>()?;
+    module.add_class::<cursor::Cursor>()?;
+    module.add_class::<draft::Draft>()?;
+    module.add_class::<tree::Tree>()?;
     Ok(())
 }
