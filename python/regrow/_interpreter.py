@@ -43,7 +43,7 @@ def _package_folders(search: tuple[str, ...]) -> list[str]:
 
 def runtime() -> list[str]:
     """The folders, beside the system's, that hold this interpreter and its packages."""
-    return _outermost(map(os.path.realpath, [sys.base_prefix, sys.prefix, *package_folders()]))
+    return _outermost(map(os.path.realpath, [sys.base_prefix, *package_folders()]))
 
 
 def _outermost(folders: Iterable[str]) -> list[str]:
@@ -64,15 +64,20 @@ def allowed_runtime(cluster_dir: Path | None) -> list[str] | None:
 
 
 def choose(allowed: list[str] | None, imported: Collection[str]) -> Interpreter:
-    """This interpreter and its packages. Where the workers are known not to allow them, a function
-    that has `imported` no package can do without, or with the system's Python of this version."""
-    executable, needed = os.path.realpath(sys.executable), runtime()
+    """This interpreter and its packages.
+
+    Where the workers are known not to allow them, a function that has `imported` no package can do
+    without them, or with the system's Python of this version.
+    """
+    # Not a virtual environment's own, so that tasks need see no more of that than its packages.
+    executable = os.path.realpath(getattr(sys, "_base_executable", sys.executable))
+    needed = runtime()
     if allowed is None or all(is_within(folder, allowed) for folder in needed):
         packages = {"REGROW_PACKAGES": ":".join(package_folders())}
         return Interpreter([executable, "-SB"], packages, needed)
     if not imported:
         base = _outermost([os.path.realpath(sys.base_prefix)])
-        if is_within(executable, [*_SYSTEM, *base]) and all(is_within(it, allowed) for it in base):
+        if all(is_within(it, allowed) for it in base):
             return Interpreter([executable, "-SB"], {}, base)
         if os.path.isfile(system := "/usr/bin/python{}.{}".format(*sys.version_info)):
             return Interpreter([system, "-SB"], {}, [])
@@ -85,6 +90,11 @@ def named(executable: str) -> Interpreter:
     """An interpreter on the workers, which finds its own packages. It need not exist here."""
     prefixes = [str(Path(it).parents[1]) for it in (executable, os.path.realpath(executable))]
     return Interpreter([executable, "-sB"], {}, _outermost(set(prefixes) - {"/"}))
+
+
+def for_local_cluster() -> list[str]:
+    """What its workers allow: also the rest of a virtual environment, for recipes that name it."""
+    return _outermost([*runtime(), os.path.realpath(sys.prefix)])
 
 
 def remedy(folders: list[str]) -> str:

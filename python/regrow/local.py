@@ -146,7 +146,9 @@ def local_cluster(
     """
     flags |= {"workers": workers, "racks": racks, "coordinators": coordinators, "memory": memory}
     flags |= {"slots": slots, "budget": budget, "durable_rate": durable_rate}
-    words = [f"--runtime={os.fspath(folder)}" for folder in [*_interpreter.runtime(), *runtime]]
+    words = [
+        f"--runtime={os.fspath(folder)}" for folder in [*_interpreter.for_local_cluster(), *runtime]
+    ]
     for name, value in flags.items():
         flag = "--" + name.replace("_", "-")
         if value is not None and value is not False:

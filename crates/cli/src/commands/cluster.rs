@@ -17,6 +17,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use super::{
     exit::BadUsage,
     output::{self, note},
+    python,
     roles::StorageFlags,
 };
 
@@ -55,7 +56,8 @@ pub(crate) struct Up {
     /// Take a worker for lost when it is silent for this long [default: 5s]
     #[arg(long, value_name = "TIME", value_parser = regrow_core::duration::parse)]
     worker_timeout: Option<Duration>,
-    /// A folder, beside the system's, that recipes may ask to see. Repeatable
+    /// A folder, beside the system's, that recipes may ask to see. Repeatable [default: the Python
+    /// that `pip` installed this command into, and its packages]
     #[arg(long, value_name = "DIR")]
     runtime: Vec<PathBuf>,
     /// Have coordinators and workers record what they do, in D/nodes/NAME/trace
@@ -126,7 +128,8 @@ impl Up {
 
     fn options(&self, dir: &Path) -> Result<Options> {
         if !Cluster::exists(dir) {
-            let defaults = self.workers.map_or_else(Options::default, Options::with_workers);
+            let mut defaults = self.workers.map_or_else(Options::default, Options::with_workers);
+            defaults.runtime = python::folders_around(&env::current_exe()?, dir);
             let options = self.laid_over(&defaults)?;
             options.check().map_err(|why| BadUsage(why.to_string()))?;
             return Ok(options);
@@ -219,6 +222,7 @@ fn announce(cluster: &Cluster) {
         ("  durable storage", format!("{storage}, at {}", options.durable_rate)),
         ("  S3 endpoint", output::list(cluster.s3_endpoint())),
         ("  budget", budget),
+        ("  extra runtime", output::list(options.runtime.iter().map(|it| it.display()))),
         ("  dashboard", output::list(dashboard)),
         ("  REGROW_CONFIG", config.display().to_string()),
     ]);

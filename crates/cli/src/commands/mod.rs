@@ -14,6 +14,7 @@ mod observation;
 mod operate;
 mod output;
 mod progress;
+mod python;
 mod recipes;
 mod roles;
 mod status;
