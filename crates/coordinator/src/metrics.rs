@@ -7,7 +7,7 @@ use std::{
 };
 
 use openraft::async_runtime::WatchReceiver;
-use regrow_core::{ClusterStatus, Request, Response, Totals, WorkerStatus};
+use regrow_core::{Activity, ClusterStatus, Request, Response, Totals, WorkerStatus};
 use regrow_web::{DiskSpace, Observed, Sheet};
 use tokio::sync::Mutex;
 
@@ -17,11 +17,18 @@ use crate::{
 };
 
 /// However many scrape it, the core is asked no more often than this.
-const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+const VIEW_LIFE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Gauges {
     node: Arc<Node>,
-    last_status: Mutex<Option<(Instant, Arc<ClusterStatus>)>>,
+    last_view: Mutex<Option<Arc<View>>>,
+}
+
+/// The cluster as the core saw it.
+struct View {
+    taken: Instant,
+    status: Box<ClusterStatus>,
+    activity: Box<Activity>,
 }
 
 impl Observed for Gauges {
@@ -43,30 +50,34 @@ impl Observed for Gauges {
             disk.measure(sheet);
         }
         measure_raft(&self.node, sheet);
-        if let Some(status) = self.status().await {
-            measure_workers(&status.workers, sheet);
-            measure_work(&status, sheet);
-            measure_totals(&status.totals, sheet);
+        if let Some(view) = self.view().await {
+            measure_workers(&view.status.workers, sheet);
+            measure_work(&view.status, sheet);
+            measure_risk(&view.activity, sheet);
+            measure_totals(&view.status.totals, sheet);
         }
     }
 }
 
 impl Gauges {
     pub(crate) fn of(node: &Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node: node.clone(), last_status: Mutex::default() })
+        Arc::new(Self { node: node.clone(), last_view: Mutex::default() })
     }
 
     /// None unless this coordinator leads, so that a sum over all of them counts nothing twice.
-    async fn status(&self) -> Option<Arc<ClusterStatus>> {
+    async fn view(&self) -> Option<Arc<View>> {
         let inbox = self.node.inbox.lock().clone()?;
-        let mut last = self.last_status.lock().await;
-        if let Some((_, status)) = last.as_ref().filter(|(at, _)| at.elapsed() < STATUS_INTERVAL) {
-            return Some(status.clone());
+        let mut last = self.last_view.lock().await;
+        if last.as_ref().is_none_or(|view| view.taken.elapsed() > VIEW_LIFE) {
+            let ask = async |request| inbox.call(None, request).await?.ok()?.ok();
+            let answers = tokio::join!(ask(Request::Status), ask(Request::Activity));
+            let (Some(Response::Status(status)), Some(Response::Activity(activity))) = answers
+            else {
+                return None;
+            };
+            *last = Some(Arc::new(View { taken: Instant::now(), status, activity }));
         }
-        let Ok(Ok(Response::Status(status))) = inbox.call(None, Request::Status).await? else {
-            return None;
-        };
-        Some(last.insert((Instant::now(), status.into())).1.clone())
+        last.clone()
     }
 }
 
@@ -128,6 +139,14 @@ fn measure_work(status: &ClusterStatus, sheet: &mut Sheet) {
     let help = "Recipes that turned out not to be repeatable";
     sheet.gauge("regrow_recipes_quarantined", help, status.recipes_quarantined);
     sheet.gauge("regrow_warnings", "Warnings that `regrow status` shows", status.warnings.len());
+}
+
+fn measure_risk(activity: &Activity, sheet: &mut Sheet) {
+    let exposure = activity.exposed.iter().map(|stage| stage.exposure).max().unwrap_or_default();
+    let help = "A bound on the exposure of the files that are in use or in memory";
+    sheet.gauge("regrow_exposure_seconds", help, exposure);
+    let help = "Files lately in use that are neither durable nor in memory";
+    sheet.gauge("regrow_lost_files", help, activity.files_lost);
 }
 
 fn measure_totals(totals: &Totals, sheet: &mut Sheet) {

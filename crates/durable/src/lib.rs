@@ -7,5 +7,7 @@ mod checkpoint;
 pub mod service;
 mod target;
 
-pub use checkpoint::{CheckpointReader, Checkpoints, Compression, MemoryFile, StreamWriter};
+pub use checkpoint::{
+    CheckpointReader, Checkpoints, Compression, FORMAT, MemoryFile, StreamWriter,
+};
 pub use target::Target;

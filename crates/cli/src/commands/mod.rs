@@ -21,7 +21,7 @@ mod status;
 mod tokens;
 mod views;
 
-use std::{process::ExitCode, time::Duration};
+use std::{process::ExitCode, sync::LazyLock, time::Duration};
 
 use anyhow::Result;
 use regrow_client::{Client, Config, Patience};
@@ -66,12 +66,22 @@ A cluster on real machines:
 
 Give each node a --name, a --dir, the --token-file, and a --listen that others can reach. If that
 is 0.0.0.0, a coordinator or worker needs --advertise too. Clients find the cluster through the file
-that `regrow init --client-config` writes: name it in REGROW_CONFIG.";
+that `regrow init --client-config` writes: name it in REGROW_CONFIG.
+
+docs/operations.md is the whole guide, and deploy/ has systemd units.";
+
+/// What an operator compares before an upgrade.
+static VERSIONS: LazyLock<String> = LazyLock::new(|| {
+    let (wire, checkpoints) = (regrow_proto::WIRE_VERSION, regrow_durable::FORMAT);
+    let (version, folders) = (env!("CARGO_PKG_VERSION"), regrow_coordinator::FORMAT);
+    format!("{version}\nwire version {wire}\n{folders}\ncheckpoints, format {checkpoints}")
+});
 
 /// A cluster file store for pipeline data. It keeps one copy of each file, in memory, and regrows
 /// a lost file by rerunning the program that made it.
 #[derive(clap::Parser, Debug)]
 #[command(name = "regrow", version, after_help = OVERVIEW, max_term_width = 110)]
+#[command(long_version = &**VERSIONS)]
 pub(crate) struct Line {
     #[command(subcommand)]
     command: Command,

@@ -33,7 +33,7 @@ pub(crate) use self::{
 use crate::{Tuning, types::Charter};
 
 /// Raise it with any change to what is stored, here or in the core.
-const FORMAT: &str = "regrow coordinator, format 4";
+pub const FORMAT: &str = "regrow coordinator, format 4";
 
 /// All that a coordinator keeps.
 pub(crate) struct Disk {

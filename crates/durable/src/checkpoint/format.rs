@@ -17,7 +17,8 @@ use regrow_core::{ByteCount, CHUNK_SIZE, ChunkDigests, Content, Digest};
 use super::compression::{Compressor, Scratch};
 
 const MAGIC: [u8; 4] = *b"RGRW";
-const VERSION: u32 = 2;
+/// The version of the format of checkpoints.
+pub const VERSION: u32 = 2;
 const ENTRY_LENGTH: u64 = 20;
 const FOOTER_LENGTH: u64 = 16;
 

@@ -26,7 +26,9 @@ use regrow_proto::{Tls, Token};
 use self::link::{Cause, Link};
 pub use regrow_core::Compression;
 
-pub use self::{pack::MemoryFile, reader::CheckpointReader, stream::StreamWriter};
+pub use self::{
+    format::VERSION as FORMAT, pack::MemoryFile, reader::CheckpointReader, stream::StreamWriter,
+};
 use crate::Target;
 
 /// The most keys that S3 lists or deletes in one request.
