@@ -199,6 +199,7 @@ def stop_and_restore(fleet: Fleet) -> None:
     disks = {machine: fleet.dir / machine / "var" for machine in ["c1", "c2", "c3", "d1"]}
     for machine, disk in disks.items():
         shutil.copytree(disk, fleet.dir / "backup" / machine)
+    refuse_another_format(fleet)
     fleet.start(*MACHINES)
     fleet.shell(f"regrow job wait {job}")
     for task in [0, 39]:
@@ -214,6 +215,22 @@ def stop_and_restore(fleet: Fleet) -> None:
     fleet.start(*MACHINES)
     fleet.follow("--verify")
     assert fleet.outputs() == kept
+
+
+def refuse_another_format(fleet: Fleet) -> None:
+    """The folder must be left as it was, so that the old binary can go on with it."""
+
+    def contents() -> dict[Path, bytes]:
+        return {file: file.read_bytes() for file in fleet.dir.glob("c1/var/**/*") if file.is_file()}
+
+    own = re.search("regrow coordinator, .*catalog .*\n", fleet.shell("regrow --version"))[0]
+    label = next(file for file, content in contents().items() if content == own.encode())
+    label.write_text(re.sub(r"catalog \d+", "catalog 3", own))
+    before = contents()
+    fleet.start("c1")
+    assert fleet.running["c1"].wait(PATIENCE_S) == 1
+    assert contents() == before
+    label.write_text(own)
 
 
 def replace_nodes(fleet: Fleet) -> None:

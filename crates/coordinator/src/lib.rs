@@ -23,7 +23,7 @@ use regrow_proto::{Tls, Token};
 use regrow_web::HttpPort;
 
 pub use config::{Config, Tuning};
-pub use disk::FORMAT;
+pub use disk::format;
 
 use crate::{disk::Disk, node::Node};
 

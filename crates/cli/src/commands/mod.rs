@@ -73,7 +73,7 @@ docs/operations.md is the whole guide, and deploy/ has systemd units.";
 /// What an operator compares before an upgrade.
 static VERSIONS: LazyLock<String> = LazyLock::new(|| {
     let (wire, checkpoints) = (regrow_proto::WIRE_VERSION, regrow_durable::FORMAT);
-    let (version, folders) = (env!("CARGO_PKG_VERSION"), regrow_coordinator::FORMAT);
+    let (version, folders) = (env!("CARGO_PKG_VERSION"), regrow_coordinator::format());
     format!("{version}\nwire version {wire}\n{folders}\ncheckpoints, format {checkpoints}")
 });
 

@@ -32,8 +32,13 @@ pub(crate) use self::{
 };
 use crate::{Tuning, types::Charter};
 
-/// Raise it with any change to what is stored, here or in the core.
-pub const FORMAT: &str = "regrow coordinator, format 4";
+/// Raise it with any change to what is stored here. The core has its own for its records.
+const FORMAT: u32 = 4;
+
+/// What a folder says that it holds. One that says otherwise is refused before anything is written.
+pub fn format() -> String {
+    format!("regrow coordinator, format {FORMAT}, catalog {}", regrow_core::Core::FORMAT)
+}
 
 /// All that a coordinator keeps.
 pub(crate) struct Disk {
@@ -85,14 +90,14 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
         Err(TryLockError::WouldBlock) => bail!("another coordinator is using it"),
         Err(TryLockError::Error(error)) => return Err(error.into()),
     }
-    let mut found = String::new();
+    let (own, mut found) = (format(), String::new());
     (&file).take(256).read_to_string(&mut found)?;
     if found.is_empty() {
-        file.write_all(format!("{FORMAT}\n").as_bytes())?;
+        file.write_all(format!("{own}\n").as_bytes())?;
         file.sync_all()?;
     } else {
         let found = found.trim();
-        ensure!(found == FORMAT, "it holds {found:?}, not {FORMAT:?}; use the regrow that made it");
+        ensure!(found == own, "it holds {found:?}, not {own:?}; use the regrow that made it");
     }
     Ok(file)
 }

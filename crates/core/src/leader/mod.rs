@@ -105,6 +105,9 @@ enum Timer {
 }
 
 impl Core {
+    /// The version of what it stores. It cannot recover from a store of another.
+    pub const FORMAT: u32 = catalog::FORMAT;
+
     /// How often the core wants an [`Event::Tick`].
     pub const TICK: Duration = Duration::from_millis(50);
 
