@@ -10,4 +10,5 @@ scrape_configs:
     static_configs:
       - targets: ["c1.lan:9470", "c2.lan:9470", "c3.lan:9470"]
       - targets: ["d1.lan:9480"]
+      - targets: ["g1.lan:9490"]
       - targets: ["w1.lan:9471", "w2.lan:9471"]

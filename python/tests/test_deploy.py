@@ -21,7 +21,7 @@ from regrow import _binary
 
 DEPLOY = ROOT / "deploy"
 ROLES = {"c": "coordinator", "w": "worker", "d": "durable", "g": "gateway"}
-MACHINES = ["w1", "w2", "c1", "c2", "c3", "d1"]
+MACHINES = ["g1", "w1", "w2", "c1", "c2", "c3", "d1"]
 BLOCKS = "".join(re.findall(r"```sh\n(.*?)```", GUIDE, re.S)).replace("\\\n", "")
 COMMANDS = [line.strip() for line in BLOCKS.splitlines() if line.strip().startswith("regrow ")]
 
@@ -172,6 +172,7 @@ def watch(fleet: Fleet) -> None:
 def restart_in_turn(fleet: Fleet) -> None:
     assert "wire version" in fleet.follow("--version")
     nodes = [node for node in fleet.status()["nodes"] if node["role"] != "worker"]
+    nodes.append({"name": "g1", "role": "gateway", "leader": False})
     for node in sorted(nodes, key=lambda node: (node["role"], node["leader"])):
         fleet.stop(node["name"])
         fleet.start(node["name"])

@@ -139,8 +139,7 @@ def test_without_a_majority_only_durable_storage_is_ready() -> None:
             os.kill(node["pid"], signal.SIGSTOP)
         becomes(url[follower["name"]], token, 503, "neither follows a leader")
         becomes(url["worker-0"], token, 503, "no session")
-        if "gateway" in url:
-            becomes(url["gateway"], token, 503, "leader")
+        becomes(url["gateway"], token, 503, "leader")
         becomes(url["durable"], token, 200, "ready")
 
         os.kill(follower["pid"], signal.SIGKILL)
