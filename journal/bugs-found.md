@@ -269,3 +269,12 @@ up the first entry to apply. Damaged writes inside an entry would have reached a
 Only TCP's checksum stood in between. Now each message ends with a checksum of its own, and a damaged one counts as lost:
 100 cases had no panic. **Not fixed:** a sender that has the token and the cluster's id, and lies under a right checksum, can
 still do this. Raft does not tolerate liars. Test: `damaged_messages_between_coordinators_panic_none`.
+
+## A damaged request or reply was believed, too
+
+Known since the last bug, and never seen in a run. The checksum had gone only into a copy of the codec for coordinators, so
+a client's request, a worker's report or a data frame relied on TCP's 16 bits. One flipped bit in a path still parses, and
+names another file. Now the one codec and the data frames have the checksum, and the copy is gone. The copy refused with
+`InvalidArgument`, which Raft retries but a client does not, so it is `DataLoss` now. A checksum would also have stopped
+nearly all of the port fuzzer's damage short of the parser, so that now damages some messages before they get theirs.
+Tests: `a_control_message_with_any_one_bit_flipped_is_refused_as_lost`, `a_data_frame_with_any_one_bit_flipped_is_refused`.
