@@ -20,7 +20,7 @@ WIDTH = 1400
 def work(rounds: int, size: str) -> str:
     """Hashes for a while, and writes bytes that depend on its inputs and do not compress."""
     return (
-        f"key=$( (cat {{in}}; head -c {rounds}00M /dev/zero) | md5sum | cut -c1-32); for out in {{out}};"
+        f"key=$( (cat {{in}}; head -c {rounds}0M /dev/zero) | md5sum | cut -c1-32); for out in {{out}};"
         f" do head -c {size} /dev/zero | openssl enc -aes-128-ctr -K $key -iv $key > $out; done"
     )
 
@@ -51,7 +51,7 @@ def chain(length: int) -> list[Any]:
 
 
 def test_remake_the_screenshot() -> None:
-    settings: Any = {"racks": 4, "slots": 1, "memory": "192MiB", "budget": "1m"}
+    settings: Any = {"racks": 4, "slots": 1, "memory": "192MiB", "budget": "20s", "durable_rate": "20MB/s"}
     with regrow.local_cluster(12, **settings) as cluster, chromium() as browser:
         for path in [f"orders/{n:02}.csv" for n in range(12)] + [
             "prices/eur.csv",
@@ -66,7 +66,7 @@ def test_remake_the_screenshot() -> None:
             submit(cluster, "daily-report", report(), "--wait")
             for name, length in [("sessionize", 60), ("features", 50)]:
                 submit(cluster, name, chain(length))
-            page.wait_for_timeout(16_000)
+            page.wait_for_timeout(9_000)
 
             # The last rack has no coordinator.
             cluster.kill("rack-3")

@@ -270,6 +270,14 @@ def test_four_hundred_workers_fit_the_page(browser: Browser, cluster: regrow.Loc
         page.unroute_all(behavior="ignoreErrors")
 
 
+def test_it_is_served_over_tls_when_the_cluster_is(browser: Browser) -> None:
+    with regrow.local_cluster(1, coordinators=1, tls=True) as cluster:
+        assert link(cluster).startswith("https://")
+        # The browser does not know the cluster's own authority.
+        with watched(browser, link(cluster), ignore_https_errors=True) as page:
+            expect(page.locator(".cell")).to_have_count(1)
+
+
 def test_it_outlives_the_leader_and_says_when_it_is_stale(browser: Browser) -> None:
     with regrow.local_cluster(1, coordinators=3) as cluster:
         serving, other, leader = sorted(nodes(cluster, "coordinator"), key=lambda it: it["leader"])

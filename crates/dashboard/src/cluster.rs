@@ -14,7 +14,10 @@ use crate::visitors::Visitor;
 
 const DESCRIBE_PATIENCE: Duration = Duration::from_secs(1);
 
-pub(crate) async fn overview(Visitor { client, .. }: Visitor, _: IgnoredAny) -> Result<Value> {
+pub(crate) async fn overview(
+    Visitor { client, is_scoped }: Visitor,
+    _: IgnoredAny,
+) -> Result<Value> {
     let (status, activity) = tokio::try_join!(client.status(), client.activity())?;
     Ok(json!({
         "cluster": status.cluster.to_string(),
@@ -30,6 +33,7 @@ pub(crate) async fn overview(Visitor { client, .. }: Visitor, _: IgnoredAny) -> 
         "exposed": Value::from_iter(activity.exposed.iter().map(exposed)),
         "lost": Value::from_iter(activity.lost.iter().map(lost)),
         "files_lost": activity.files_lost,
+        "is_scoped": is_scoped,
         "is_partial": activity.is_partial,
     }))
 }

@@ -18,6 +18,7 @@ fn stage(stage: &LineageStage) -> Value {
         "tasks": stage.tasks,
         "tasks_saved": stage.tasks_saved,
         "tasks_needed": stage.tasks_needed,
+        "tasks_running": stage.tasks_running,
         "tasks_rebuilding": stage.tasks_rebuilding,
         "charge_s": stage.charge.as_secs_f64(),
         "bytes": stage.bytes,

@@ -25,6 +25,9 @@ export function time(seconds) {
   return pair(Math.floor(whole / 3600), "h", Math.floor(whole / 60) % 60, "min");
 }
 
+export const shellWords = (words) =>
+  words.map((word) => (/^[\w@%+=:,./{}-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`)).join(" ");
+
 export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
 
 /** Sorts worker-2 before worker-10. */

@@ -1,7 +1,7 @@
 // Draws stages as a graph: left to right if that fits the window, and downwards if not.
 
 import { html, svg } from "./dom.js";
-import { bytes, count, plural, time } from "./format.js";
+import { bytes, count, plural, shellWords, time } from "./format.js";
 import { arrange, assignLayers } from "./layout.js";
 import { link, linkWith } from "./route.js";
 import { describe, fileCount, legend, nodesAndEdges, shareBar, shareCounts } from "./stages.js";
@@ -72,10 +72,6 @@ function labels(edges, { length, step, point }) {
 
 function box(node, { step, breadth, point }, isChosen, subject) {
   const [left, top] = point(node.layer * step, node.across - breadth / 2);
-  const tasks = node.tasks_saved < node.tasks ? `${count(node.tasks_saved)} of ${plural(node.tasks, "task")}` : plural(node.tasks, "task");
-  const note = node.tasks_rebuilding > 0
-    ? html("span.note.warn", null, `↻ rebuilding ${plural(node.tasks_rebuilding, "task")}`)
-    : html("span.note", null, node.is_upload ? plural(fileCount(node), "upload") : tasks, node.charge_s > 0 && ` · +${time(node.charge_s)}`);
   const attributes = {
     href: linkWith({ stage: node.id }),
     title: `${node.name}: ${describe(node)}`,
@@ -84,7 +80,15 @@ function box(node, { step, breadth, point }, isChosen, subject) {
     "aria-current": isChosen && "true",
     "data-stage": node.name,
   };
-  return html("a.node", attributes, html("strong", null, node.name), note, shareBar(node), shareCounts(node));
+  return html("a.node", attributes, html("strong", null, node.name), doing(node), shareBar(node), shareCounts(node));
+}
+
+function doing(node) {
+  const note = (...content) => html("span.note", null, content);
+  if (node.is_upload) return note(plural(fileCount(node), "upload"));
+  if (node.tasks_rebuilding > 0) return html("span.note.warn", null, `↻ rebuilding ${plural(node.tasks_rebuilding, "task")}`);
+  if (node.tasks_saved === node.tasks) return note(plural(node.tasks, "task"), node.charge_s > 0 && ` · +${time(node.charge_s)}`);
+  return note(`${count(node.tasks_saved)} of ${plural(node.tasks, "task")}`, node.tasks_running > 0 && ` · ▸ ${count(node.tasks_running)}`);
 }
 
 function strip(nodes, chosen) {
@@ -103,11 +107,13 @@ function details(node, subject) {
     html("h3", null, node.name, " ", node.tasks_rebuilding > 0 && badge("rebuilding")),
     facts({
       Job: ifMade(html("a", { href: link("job", { id: node.job, stage: node.id }) }, `job ${node.job}`)),
+      Tasks: ifMade(`${count(node.tasks_saved)} of ${count(node.tasks)} saved, ${count(node.tasks_running)} on workers`),
       Files: describe(node) || "none saved",
       Size: bytes(node.bytes),
       "Needed if all memory were lost": subject ? ifMade(`${count(node.tasks_needed)} of ${plural(node.tasks, "task")}`) : null,
       [subject ? "Adds to the exposure" : "Adds to an exposure, at most"]: ifMade(time(node.charge_s)),
     }),
-    node.is_upload ? html("p.note", null, "An upload has no recipe, so it is durable before it is saved.") : html("pre", null, node.command.join(" ")),
+    node.is_upload && html("p.note", null, "An upload has no recipe, so it is durable before it is saved."),
+    node.command.length > 0 && html("pre", null, shellWords(node.command)),
   );
 }

@@ -35,10 +35,11 @@ function draw({ job, graph: resident }, { stage }) {
 }
 
 function stageTable(job, resident) {
-  const drawn = new Set(resident.map(({ id }) => id));
+  const drawn = new Map(resident.map((stage) => [stage.id, stage]));
   const columns = {
     Stage: ({ id, name }) => (drawn.has(id) ? html("a", { href: linkWith({ stage: id }) }, name) : name),
     Progress: (stage) => progress(stage, stage.tasks_saved === stage.tasks ? "succeeded" : job.state),
+    "On workers#": ({ id }) => drawn.get(id)?.tasks_running || null,
     "Tasks saved#": ({ tasks_saved, tasks }) => `${count(tasks_saved)} / ${count(tasks)}`,
   };
   const more = job.stages.length - STAGES_LISTED_MAX;

@@ -53,6 +53,7 @@ function verdict(cluster, coordinators) {
     return number > 0 && `${count(number)} of ${plural(nodes.length, noun)} down`;
   };
   const troubles = [
+    cluster.workers.length === 0 && "No worker has joined",
     down(cluster.workers, "worker"),
     down(coordinators, "coordinator"),
     cluster.files_lost > 0 && `${plural(cluster.files_lost, "file")} lost`,
@@ -62,11 +63,12 @@ function verdict(cluster, coordinators) {
   const leader = coordinators.find((coordinator) => coordinator.leader)?.name;
   const [tone, title] = troubles.length
     ? ["bad", `✕ ${troubles.join(" · ")}`]
-    : warnings.length ? ["warn", `! ${plural(warnings.length, "warning")}`] : ["good", "✓ All is well"];
+    : warnings.length ? ["warn", `! ${plural(warnings.length, "warning")}`] : ["good", cluster.is_scoped ? "✓ Workers and coordinators are up" : "✓ All is well"];
   const where = html("span.muted", { id: "leader" }, leader && `${leader} leads · `, `epoch ${cluster.epoch}`);
   return callout(
     tone,
     html("div.panel-head", null, html("strong", { id: "verdict" }, title), where),
+    cluster.is_scoped && html("p.note", null, "This token is shown only its own jobs, and no warnings."),
     warnings.length > 0 && html("ul", null, warnings.map((text) => html("li", null, text))),
   );
 }

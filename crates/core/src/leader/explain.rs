@@ -66,7 +66,9 @@ impl Core {
         let command = program.map(|p| self.recipe(p.recipe).recipe.with_arguments(&p.arguments));
         let stage = &self.graph[id];
         let inputs = if stage.status.has_lineage { &plan.inputs[..] } else { &[] };
-        let rebuilds = self.runs.of_stage(id).filter(|(_, run)| run.purpose == Purpose::Rebuild);
+        let runs = || self.runs.of_stage(id).map(|(_, run)| run);
+        let running = runs().filter(|run| matches!(run.state, RunState::Dispatched(_)));
+        let rebuilds = runs().filter(|run| run.purpose == Purpose::Rebuild);
         LineageStage {
             id,
             name: match program {
@@ -87,6 +89,7 @@ impl Core {
             bytes: stage.tally.bytes(),
             tasks: plan.tasks,
             tasks_saved: stage.tasks_saved,
+            tasks_running: running.count() as u32,
             tasks_rebuilding: rebuilds.count() as u32,
             inputs: inputs.iter().map(lineage_input).collect(),
         }

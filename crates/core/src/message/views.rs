@@ -242,6 +242,8 @@ pub struct LineageStage {
     pub tasks: u32,
     /// How many of them have been saved.
     pub tasks_saved: u32,
+    /// How many have an attempt on a worker.
+    pub tasks_running: u32,
     /// How many are being run again, or wait to be.
     pub tasks_rebuilding: u32,
     /// Its `parents`, by the input through which it reads them.
