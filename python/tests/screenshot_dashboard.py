@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from dashboard_rig import ask, chromium, go, link, nodes, stage, submit, watched
+from dashboard_rig import ask, chromium, go, link, stage, submit, watched
 from playwright.sync_api import Browser, expect
 
 import regrow
@@ -51,7 +51,13 @@ def chain(length: int) -> list[Any]:
 
 
 def test_remake_the_screenshot() -> None:
-    settings: Any = {"racks": 4, "slots": 1, "memory": "192MiB", "budget": "20s", "durable_rate": "20MB/s"}
+    settings: Any = {
+        "racks": 4,
+        "slots": 1,
+        "memory": "192MiB",
+        "budget": "20s",
+        "durable_rate": "20MB/s",
+    }
     with regrow.local_cluster(12, **settings) as cluster, chromium() as browser:
         for path in [f"orders/{n:02}.csv" for n in range(12)] + [
             "prices/eur.csv",
@@ -63,15 +69,13 @@ def test_remake_the_screenshot() -> None:
             watched(browser, link(cluster), viewport=viewport) as page,
             ThreadPoolExecutor() as pool,
         ):
-            submit(cluster, "daily-report", report(), "--wait")
-            for name, length in [("sessionize", 60), ("features", 50)]:
+            for name, length in [("sessionize", 150), ("features", 120)]:
                 submit(cluster, name, chain(length))
-            page.wait_for_timeout(9_000)
+            page.wait_for_timeout(20_000)
+            submit(cluster, "daily-report", report(), "--wait")
 
             # The last rack has no coordinator.
             cluster.kill("rack-3")
-            doomed = {it["name"] for it in nodes(cluster, "worker") if it["rack"] == "rack-3"}
-            assert len(doomed) == 3
             for entry in ask(cluster, "ls", "/sales/joined/"):
                 pool.submit(cluster.command, "get", entry["path"], "/dev/null")
             expect(page.get_by_label("Lost files and rebuilds")).to_contain_text("↻ rebuilding")
@@ -79,10 +83,17 @@ def test_remake_the_screenshot() -> None:
             above = page.screenshot(clip={"x": 0, "y": 0, "width": WIDTH, "height": bottom + 7})
             go(page, "#/file?path=/sales/report/part-00000")
             expect(page.locator(".node.has-lost").first).to_be_visible()
-            box = page.get_by_label("Lineage").bounding_box()
-            assert box
+            box, details = (
+                page.locator(it).bounding_box() for it in ["[aria-label=Lineage]", ".details"]
+            )
+            assert box and details
             below = page.screenshot(
-                clip={"x": 0, "y": box["y"] - 7, "width": WIDTH, "height": box["height"] + 26}
+                clip={
+                    "x": 0,
+                    "y": box["y"] - 7,
+                    "width": WIDTH,
+                    "height": details["y"] - box["y"] + 5,
+                }
             )
         stack(browser, [above, below])
 

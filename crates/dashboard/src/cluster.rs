@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
-use regrow_core::{ExposedStage, LostStage, Result, StageLabel, WorkerStatus};
+use regrow_core::{ExposedStage, Loss, Result, StageLabel, WorkerStatus};
 use regrow_proto::admin::{AdminRequest, CoordinatorStatus};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -57,9 +57,10 @@ fn exposed(row: &ExposedStage) -> Value {
     json!({ "stage": label(&row.stage), "exposure_s": row.exposure.as_secs_f64() })
 }
 
-fn lost(row: &LostStage) -> Value {
+fn lost(row: &Loss) -> Value {
     json!({
         "stage": label(&row.stage),
+        "stages": row.stages,
         "files_lost": row.files_lost,
         "tasks_rebuilding": row.tasks_rebuilding,
         "waiting_for": row.waiting_for,

@@ -26,7 +26,7 @@ pub(crate) struct Subject {
 /// The leader lists oldest first, but ids count up by one, so this steps back a window at a time.
 pub(crate) async fn list(Visitor { client, .. }: Visitor, search: Search) -> Result<Value> {
     let limit = search.limit.unwrap_or(PAGE_JOBS_MAX).clamp(1, PAGE_JOBS_MAX);
-    let JobId(last) = client.activity().await?.last_job;
+    let JobId(last) = client.status().await?.last_job;
     let mut newest = search.before.map_or(last, |JobId(before)| last.min(before.saturating_sub(1)));
     let floor = newest.saturating_sub(IDS_SEARCHED_MAX);
     let (mut found, mut width) = (Vec::new(), limit as u64);

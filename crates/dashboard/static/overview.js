@@ -56,7 +56,7 @@ function verdict(cluster, coordinators) {
     cluster.workers.length === 0 && "No worker has joined",
     down(cluster.workers, "worker"),
     down(coordinators, "coordinator"),
-    cluster.files_lost > 0 && `${plural(cluster.files_lost, "file")} lost`,
+    cluster.files_lost > 0 && `${plural(cluster.files_lost, "file")} to regrow`,
   ].filter(Boolean);
   const own = coordinators.flatMap(({ name, warnings }) => warnings.map((text) => `${name}: ${text}`));
   const warnings = [...cluster.warnings, ...own];
@@ -108,11 +108,15 @@ function exposure({ exposed, budget_s, is_partial }) {
 }
 
 function lost({ lost, totals }) {
-  const state = ({ tasks_rebuilding, waiting_for }) =>
+  const state = ({ tasks_rebuilding }) =>
     tasks_rebuilding > 0
-      ? [badge("rebuilding"), ` ${plural(tasks_rebuilding, "task")}`, html("div.note", null, waiting_for)]
+      ? [badge("rebuilding"), ` ${plural(tasks_rebuilding, "task")}`]
       : html("span.muted", null, "regrown when read");
-  const columns = { Stage: ({ stage }) => stageLink(stage), "Lost#": ({ files_lost }) => plural(files_lost, "file"), Rebuild: state };
-  const aside = `${plural(totals.workers_lost, "worker")} and ${plural(totals.files_lost, "file")} lost under this leader`;
-  return panel("Lost files and rebuilds", aside, lost.length ? table(columns, lost) : empty("No file in use is lost."));
+  const row = (loss) => {
+    const extent = `${plural(loss.files_lost, "file")} in ${plural(loss.stages, "stage")}`;
+    const head = html("div.panel-head", null, html("span", null, stageLink(loss.stage), ` · ${extent}`), html("span", null, state(loss)));
+    return html("div.row", null, head, html("div.note", null, loss.waiting_for));
+  };
+  const aside = `${plural(totals.workers_lost, "worker")} lost under this leader`;
+  return panel("Lost files and rebuilds", aside, lost.length ? html("div", null, lost.map(row)) : empty("No file in use is lost."));
 }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 
 use super::Core;
 use crate::{
-    Activity, ExposedStage, JobId, LostStage, Purpose, StageLabel, TokenId,
+    Activity, ExposedStage, JobId, Loss, Purpose, StageLabel, TokenId,
     graph::{File, Stage},
 };
 
@@ -31,13 +31,11 @@ impl Core {
             }
         }
         let (exposed, walked_all) = self.most_exposed(exposed);
-        lost.sort_unstable_by_key(|stage| (stage.tally.in_use == 0, Reverse(stage.id)));
         Activity {
             exposed,
             files_lost: lost.iter().map(|stage| stage.files_lost()).sum(),
-            lost: lost.iter().take(ROWS_MAX).map(|stage| self.lost_stage(stage)).collect(),
+            lost: self.losses(lost),
             is_partial: !walked_all || self.graph.stages().len() > STAGES_VISITED_MAX,
-            last_job: self.counters.last_job,
         }
     }
 
@@ -71,12 +69,24 @@ impl Core {
         (rows.into_iter().take(ROWS_MAX).map(row).collect(), visited <= ANCESTORS_VISITED_MAX)
     }
 
-    fn lost_stage(&self, stage: &Stage) -> LostStage {
-        let runs = self.runs.of_stage(stage.id).filter(|(_, run)| run.purpose == Purpose::Rebuild);
-        let mut rebuilds = runs.map(|(&task, _)| task).peekable();
-        LostStage {
-            stage: self.label(stage, |file| !file.is_available()),
-            files_lost: stage.files_lost(),
+    /// By job, since the rebuild of one long chain would otherwise fill every row.
+    fn losses(&self, mut stages: Vec<&Stage>) -> Vec<Loss> {
+        // A job's stages are numbered together.
+        stages.sort_unstable_by_key(|stage| Reverse(stage.id));
+        let job = |stage: &Stage| stage.plan.program().job;
+        let mut jobs: Vec<_> = stages.chunk_by(|one, other| job(one) == job(other)).collect();
+        jobs.sort_by_cached_key(|stages| stages.iter().all(|stage| stage.tally.in_use == 0));
+        jobs.into_iter().take(ROWS_MAX).map(|stages| self.loss(stages)).collect()
+    }
+
+    fn loss(&self, stages: &[&Stage]) -> Loss {
+        let runs = stages.iter().flat_map(|stage| self.runs.of_stage(stage.id));
+        let rebuilds = runs.filter(|(_, run)| run.purpose == Purpose::Rebuild);
+        let mut rebuilds = rebuilds.map(|(&task, _)| task).peekable();
+        Loss {
+            stage: self.label(stages[0], |file| !file.is_available()),
+            stages: stages.len() as u32,
+            files_lost: stages.iter().map(|stage| stage.files_lost()).sum(),
             waiting_for: rebuilds.peek().and_then(|&task| self.why_waiting(task)),
             tasks_rebuilding: rebuilds.count() as u32,
         }

@@ -32,6 +32,7 @@ impl Core {
             workers: members.map(|member| self.worker_status(member)).collect(),
             jobs_running: (self.jobs.open.len() - self.jobs.queued.len()) as u64,
             jobs_queued: self.jobs.queued.len() as u64,
+            last_job: self.counters.last_job,
             rebuilds_pending: runs.filter(|run| run.purpose == Purpose::Rebuild).count() as u64,
             checkpoints: CheckpointStatus {
                 backlog: self.backlog(),

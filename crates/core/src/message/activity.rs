@@ -12,14 +12,12 @@ use crate::{JobId, StageId};
 pub struct Activity {
     /// The most exposed stage of each of a few jobs, the most exposed first.
     pub exposed: Vec<ExposedStage>,
-    /// A few of the stages that have lost files. Those that are being rebuilt come first.
-    pub lost: Vec<LostStage>,
-    /// Live files that are neither durable nor in memory.
+    /// The lost files of a few jobs. Those that something waits for come first.
+    pub lost: Vec<Loss>,
+    /// Live files that are neither durable nor in memory, and deleted ones that a rebuild needs.
     pub files_lost: u64,
     /// Whether there was too much to look at, so that some stages were left out.
     pub is_partial: bool,
-    /// The newest job. Ids count up by one.
-    pub last_job: JobId,
 }
 
 /// A stage with live files that are not durable.
@@ -31,16 +29,18 @@ pub struct ExposedStage {
     pub exposure: Duration,
 }
 
-/// A stage with live files that could be read only after a rebuild.
+/// The files of one job that could be read only after a rebuild.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LostStage {
-    /// Which stage.
+pub struct Loss {
+    /// The last of its stages that has any.
     pub stage: StageLabel,
+    /// How many of its stages have any.
+    pub stages: u32,
     /// How many such files.
     pub files_lost: u64,
-    /// How many of its tasks are being run again, or wait to be.
+    /// How many tasks of those stages are being run again, or wait to be.
     pub tasks_rebuilding: u32,
-    /// What the first of those is doing.
+    /// What one of those is doing, or waits for.
     pub waiting_for: Option<String>,
 }
 

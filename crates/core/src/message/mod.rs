@@ -6,7 +6,7 @@ mod client;
 mod views;
 mod worker;
 
-pub use activity::{Activity, ExposedStage, LostStage, StageLabel};
+pub use activity::{Activity, ExposedStage, Loss, StageLabel};
 pub use client::{Access, Located, Page, Precondition, Request, Response, UploadTicket};
 pub use views::{
     BucketInfo, CheckpointStatus, ClusterStatus, Entry, Explanation, FileInfo, JobFailure, JobInfo,

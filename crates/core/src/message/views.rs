@@ -287,6 +287,8 @@ pub struct ClusterStatus {
     pub jobs_running: u64,
     /// Jobs that wait to start.
     pub jobs_queued: u64,
+    /// The newest job. Ids count up by one.
+    pub last_job: JobId,
     /// Tasks that are being run again, or wait to be.
     pub rebuilds_pending: u64,
     /// The checkpointer and the gate.

@@ -44,7 +44,10 @@ fn only_live_files_count_as_lost_and_only_until_they_are_regrown() {
     start_reading(&mut world, &part("/out", 0));
     world.pass(SECOND / 2);
     let lost = activity(&mut world).lost;
-    assert_eq!(Vec::from_iter(lost.iter().map(|row| row.tasks_rebuilding)), [1, 4]);
+    assert_eq!(
+        Vec::from_iter(lost.iter().map(|row| (row.stages, row.tasks_rebuilding))),
+        [(2, 1 + 4)]
+    );
 
     (0..4).for_each(|task| _ = world.read(&part("/out", task)).unwrap());
     assert_eq!(activity(&mut world).lost, []);
