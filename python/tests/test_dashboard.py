@@ -292,6 +292,8 @@ def test_it_outlives_the_leader_and_says_when_it_is_stale(browser: Browser) -> N
             expect(page.locator("#pulse")).to_have_text("No leader")
             expect(page.locator("#notice")).to_contain_text(re.compile(r"What you see is .* old"))
 
+            expect(page.locator("#notice")).to_contain_text(re.compile("is down.*is down"))
+
             cluster.heal()
             expect(page.locator("#pulse")).to_contain_text("Live")
             expect(page.locator("#verdict")).not_to_contain_text("down")

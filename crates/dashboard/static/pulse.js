@@ -9,7 +9,7 @@ const COORDINATORS_LIFE_MS = 30_000;
 let freshAt = null;
 /** As last heard of, so that there is somewhere to go if this coordinator dies. */
 let coordinators = [];
-let coordinatorsAt = -Infinity;
+let heardAt = 0;
 
 function show(state, label, notice) {
   document.body.dataset.pulse = state;
@@ -19,8 +19,9 @@ function show(state, label, notice) {
 
 /** Asks about the coordinators, and remembers them. */
 export async function getCoordinators() {
-  coordinatorsAt = Date.now();
-  return (coordinators = await get("coordinators"));
+  coordinators = await get("coordinators");
+  heardAt = Date.now();
+  return coordinators;
 }
 
 const learnCoordinators = () => getCoordinators().catch(() => {});
@@ -28,7 +29,7 @@ const learnCoordinators = () => getCoordinators().catch(() => {});
 export function showFresh() {
   freshAt = new Date();
   show("live", `Live · ${freshAt.toLocaleTimeString("en-GB")}`, null);
-  if (Date.now() - coordinatorsAt > COORDINATORS_LIFE_MS) learnCoordinators();
+  if (Date.now() - heardAt > COORDINATORS_LIFE_MS) learnCoordinators();
 }
 
 export function showStale(failure) {
@@ -50,5 +51,6 @@ function elsewhere() {
 function whyNoLeader() {
   const state = ({ name, up, waiting_for }) =>
     `${name} ${!up ? "is down" : waiting_for ? `waits for ${waiting_for}` : "is up"}. `;
-  return coordinators.map(state);
+  // Without a leader to vouch for it, a scoped token is told nothing new.
+  return heardAt > freshAt && coordinators.map(state);
 }
