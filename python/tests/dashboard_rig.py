@@ -1,4 +1,4 @@
-"""What the dashboard's tests and its screenshot share: a watched browser, and jobs from plain data."""
+"""What the dashboard's tests and its screenshot share: a watched browser, and small jobs."""
 
 import json
 import shutil
@@ -100,7 +100,7 @@ def fetch(url: str, token: str | None) -> tuple[int, Any]:
 
 
 def stage(name: str, script: str, *inputs: tuple[str, str], **keys: Any) -> dict[str, Any]:
-    """Each input is a mapping and its source: a prefix if it starts with a slash, or else a stage."""
+    """Each input is a mapping and a source: a stage, or a prefix if it starts with a slash."""
     edges = [{"map": how, "prefix" if what[0] == "/" else "stage": what} for how, what in inputs]
     return {"name": name, "command": ["sh", "-c", script], "inputs": edges, **keys}
 

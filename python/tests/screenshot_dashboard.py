@@ -1,6 +1,6 @@
 """Remakes docs/dashboard.png: `./dev pytest python/tests/screenshot_dashboard.py`.
 
-It runs pipelines, kills a rack, and puts the top of the overview above a lineage that is being regrown.
+It runs pipelines, kills a rack, and puts the overview above a lineage that is being regrown.
 """
 
 import base64
@@ -20,7 +20,8 @@ WIDTH = 1400
 def work(rounds: int, size: str) -> str:
     """Hashes for a while, and writes bytes that depend on its inputs and do not compress."""
     return (
-        f"key=$( (cat {{in}}; head -c {rounds}0M /dev/zero) | md5sum | cut -c1-32); for out in {{out}};"
+        f"key=$( (cat {{in}}; head -c {rounds}0M /dev/zero) | md5sum | cut -c1-32);"
+        " for out in {out};"
         f" do head -c {size} /dev/zero | openssl enc -aes-128-ctr -K $key -iv $key > $out; done"
     )
 

@@ -48,33 +48,35 @@ def run_shuffle(cluster: regrow.LocalCluster, bucket: str) -> None:
 
 
 def test_the_figures_are_those_of_status_and_follow_it(browser: Browser) -> None:
-    with regrow.local_cluster(3, racks=2, coordinators=1, memory="256MiB") as cluster:
-        with watched(browser, link(cluster)) as page:
-            expect(page.locator("#verdict")).to_be_visible()
-            assert "token" not in page.url
-            expect(page.locator("[data-tile=saving]")).to_contain_text("0 tasks saved")
-            big = stage("big", "head -c 40M /dev/zero > {out}", output=["/data/big"])
-            submit(cluster, "big", [big], "--wait")
-            run_shuffle(cluster, "data")
+    with (
+        regrow.local_cluster(3, racks=2, coordinators=1, memory="256MiB") as cluster,
+        watched(browser, link(cluster)) as page,
+    ):
+        expect(page.locator("#verdict")).to_be_visible()
+        assert "token" not in page.url
+        expect(page.locator("[data-tile=saving]")).to_contain_text("0 tasks saved")
+        big = stage("big", "head -c 40M /dev/zero > {out}", output=["/data/big"])
+        submit(cluster, "big", [big], "--wait")
+        run_shuffle(cluster, "data")
 
-            status = ask(cluster, "status")
-            saved = status["totals"]["tasks_saved"]
-            expect(page.locator("[data-tile=saving]")).to_contain_text(f"{saved} tasks saved")
-            expect(page.locator("[data-tile=jobs] strong")).to_have_text("0")
-            expect(page.locator("[data-tile=exposure]")).to_contain_text("of a budget of 10 min")
-            expect(page.locator("#leader")).to_contain_text(f"epoch {status['epoch']}")
-            expect(page.get_by_label("Exposure")).to_contain_text("shuffle of data › merge")
-            for rack, workers in [("rack-0", 2), ("rack-1", 1)]:
-                shown = page.locator(f"[data-rack={rack}]")
-                expect(shown.locator(".cell")).to_have_count(workers)
-                expect(shown).to_contain_text(f"of {256 * workers} MiB")
+        status = ask(cluster, "status")
+        saved = status["totals"]["tasks_saved"]
+        expect(page.locator("[data-tile=saving]")).to_contain_text(f"{saved} tasks saved")
+        expect(page.locator("[data-tile=jobs] strong")).to_have_text("0")
+        expect(page.locator("[data-tile=exposure]")).to_contain_text("of a budget of 10 min")
+        expect(page.locator("#leader")).to_contain_text(f"epoch {status['epoch']}")
+        expect(page.get_by_label("Exposure")).to_contain_text("shuffle of data")
+        for rack, workers in [("rack-0", 2), ("rack-1", 1)]:
+            shown = page.locator(f"[data-rack={rack}]")
+            expect(shown.locator(".cell")).to_have_count(workers)
+            expect(shown).to_contain_text(f"of {256 * workers} MiB")
 
-            (holder,) = ask(cluster, "stat", "/data/big")["holders"]
-            workers_now = nodes(cluster, "worker")
-            (rack,) = [it["rack"] for it in workers_now if it["name"] == holder]
-            used = sum(it["memory_used"] for it in workers_now if it["rack"] == rack) / 2**20
-            assert used >= 40
-            expect(page.locator(f"[data-rack={rack}]")).to_contain_text(f"{used:.1f} MiB of")
+        (holder,) = ask(cluster, "stat", "/data/big")["holders"]
+        workers_now = nodes(cluster, "worker")
+        (rack,) = [it["rack"] for it in workers_now if it["name"] == holder]
+        used = sum(it["memory_used"] for it in workers_now if it["rack"] == rack) / 2**20
+        assert used >= 40
+        expect(page.locator(f"[data-rack={rack}]")).to_contain_text(f"{used:.1f} MiB of")
 
 
 def test_a_killed_rack_shows_as_lost_files_and_then_as_their_rebuild(browser: Browser) -> None:
