@@ -30,6 +30,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [memory-tier.md](memory-tier.md): how a worker holds files, and stays within its memory.
 - [client-fetch-path.md](client-fetch-path.md): where a fetched chunk lands, and what that costs.
 - [io.md](io.md): large files against no store and Alluxio, and a file that every worker reads.
+- [python-files.md](python-files.md): buffers that outlive their worker, a race in DuckDB, and when a file counts as written.
 - [checkpoint-format.md](checkpoint-format.md): the format of a checkpoint, and when to compress.
 - [durable-service.md](durable-service.md): the bundled S3 service, its throttle and its syncs.
 

@@ -3,13 +3,15 @@
 import contextlib
 import io
 import os
+import sys
 import threading
+import traceback
 import warnings
 from collections.abc import Callable
 from typing import IO, TYPE_CHECKING, Any
 
 from . import _native
-from .errors import Exists
+from .errors import Exists, Unauthorized
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -18,6 +20,8 @@ if TYPE_CHECKING:
 
 SPOOL_MAX = 1 << 30
 """A file waits in `TMPDIR` up to this size. A larger one is sent as it is written."""
+
+_WRAPPERS = ("fsspec.", "pandas.", "pyarrow.")
 
 
 class Writer(io.BufferedIOBase):
@@ -43,10 +47,14 @@ class Writer(io.BufferedIOBase):
         self._owner = os.getpid()
         self._lock = threading.RLock()
         self._encoder: IO[bytes] | None = None
-        # Only to fail early: the leader decides when the file is committed.
+        # Only to fail early: the leader decides at the commit. A token may write and not read.
         tree = _native.Tree(client._native)
-        if tree.entry(path) and (exclusive or not tree.allows_overwrite(path.split("/")[1])):
-            raise Exists(f"{path} already exists; remove it first, or choose another path")
+        with contextlib.suppress(Unauthorized):
+            if tree.entry(path) and (exclusive or not tree.allows_overwrite(path.split("/")[1])):
+                raise Exists(
+                    f"{path} already exists; remove it first, choose another path, "
+                    "or use a bucket that allows overwrites"
+                )
         self._draft = _native.Draft(client._native, path, exclusive, spool_max)
 
     def writable(self) -> bool:
@@ -70,7 +78,9 @@ class Writer(io.BufferedIOBase):
         """Saves the file, which is durable when this returns."""
         with self._lock:
             super().close()
-            if self._autocommit:
+            if _a_wrapper_is_failing():
+                self.discard()
+            elif self._autocommit:
                 self.commit()
 
     def commit(self) -> None:
@@ -150,3 +160,16 @@ class _Sink(io.RawIOBase):
         self._draft.write(view)
         self._size += len(view)
         return len(view)
+
+
+def _a_wrapper_is_failing() -> bool:
+    """Whether the caller is a library's `with` that an exception is ending. These close their file
+    as if it were whole. A `close` in someone's `except` or `finally` is meant, and is not this."""
+    if (failure := sys.exception()) is None:
+        return False
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        module = frame.f_globals.get("__name__", "")
+        if frame.f_code.co_name == "__exit__" and module.startswith(_WRAPPERS):
+            given = [it if isinstance(it, tuple) else (it,) for it in frame.f_locals.values()]
+            return any(argument is failure for arguments in given for argument in arguments)
+    return False

@@ -13,6 +13,9 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import fsspec
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from fsspec.implementations.memory import MemoryFileSystem
 
@@ -176,6 +179,53 @@ def test_text_is_saved_by_close_and_by_nothing_else(fs, bucket, compression):
     assert (codec.decompress if codec else bytes)(fs.cat(f"{bucket}/k")) == "é\nb\n".encode()
     with fs.open(f"{bucket}/k", "r", compression=compression, encoding="utf-8") as file:
         assert list(file) == ["é\n", "b\n"]
+
+
+def test_a_librarys_with_saves_nothing_if_it_fails_but_a_close_in_an_except_does(fs, bucket):
+    class Unprintable:
+        def __str__(self):
+            raise KeyError
+
+    for mode, half in [("w", "half"), ("wb", b"half")]:
+        with pytest.raises(KeyError), fsspec.open(f"regrow://{bucket}/open", mode) as file:
+            file.write(half)
+            raise KeyError
+    with pytest.raises(KeyError):
+        pd.DataFrame({"x": ["a", Unprintable()]}).to_csv(f"regrow://{bucket}/csv", chunksize=1)
+    table = pa.table({"x": [1]})
+    with pytest.raises(KeyError), pq.ParquetWriter(f"{bucket}/pq", table.schema, fs) as writer:
+        writer.write_table(table)
+        raise KeyError
+    log = fs.open(f"{bucket}/log", "wb")
+    try:
+        raise KeyError
+    except KeyError:
+        log.close()
+        with fsspec.open(f"regrow://{bucket}/report", "w") as file:
+            file.write("it failed")
+    assert fs.find(bucket) == [f"{bucket}/log", f"{bucket}/report"]
+
+
+def test_a_scoped_token_does_what_its_rights_allow(fs, cluster, tree, tmp_path):
+    def holder(right):
+        config = tmp_path / f"{right}.toml"
+        cluster.command("token", "create", right, f"--{right}", tree, "--client-config", config)
+        return fsspec.filesystem("regrow", config=config)
+
+    reader, writer = holder("read"), holder("write")
+    writer.pipe(f"{tree}/new", b"new")
+    assert reader.ls("", detail=False) == [tree] and reader.find(tree) == fs.find(tree)
+    assert pickle.loads(pickle.dumps(reader.open(f"{tree}/new"))).read() == b"new"
+    with pytest.raises(PermissionError):
+        reader.pipe(f"{tree}/other", b"")
+    with pytest.raises(PermissionError):
+        writer.cat_file(f"{tree}/new")
+
+
+def test_the_example_in_the_docs_runs(fs):
+    page = (Path(__file__).parents[2] / "docs/fsspec.md").read_text()
+    exec(page.split("```python")[1].split("```")[0], {})
+    assert fs.isfile("shop/best.parquet")
 
 
 def copy(fs: RegrowFileSystem, path: str) -> None:

@@ -107,6 +107,8 @@ def test_polars_takes_a_uri_only_by_way_of_pyarrow(files, options, bucket):
         f"{bucket}/k.parquet", use_pyarrow=True, pyarrow_options={"filesystem": files}
     )
     assert pl.read_parquet(uri, use_pyarrow=True, storage_options=options).equals(frame)
+    with pytest.raises(FileNotFoundError):
+        pl.read_parquet(uri)
 
 
 def test_duckdb_copies_globs_and_partitions(duck, files, bucket):
@@ -123,6 +125,8 @@ def test_duckdb_copies_globs_and_partitions(duck, files, bucket):
     assert total(days) == (ROWS, TOTAL) and total(f"{days} WHERE day = 3")[0] == ROWS // 5
     duck.sql(f"{partition}, APPEND)")
     assert total(days) == (2 * ROWS, 2 * TOTAL)
+    duck.sql(f"{partition}, OVERWRITE)")
+    assert total(days) == (ROWS, TOTAL)
 
     duck.sql(f"COPY source TO 'regrow://{bucket}/threads' (FORMAT parquet, PER_THREAD_OUTPUT)")
     assert total(f"'regrow://{bucket}/threads/*.parquet'") == (ROWS, TOTAL)

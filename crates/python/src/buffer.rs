@@ -35,8 +35,8 @@ impl Buffer {
 pub(crate) fn readable(buffer: &PyBuffer<u8>) -> PyResult<&[u8]> {
     match buffer.len_bytes() {
         0 => Ok(&[]),
-        // SAFETY: an object neither moves nor frees its memory while a buffer of it is held.
         length if buffer.is_c_contiguous() => {
+            // SAFETY: an object neither moves nor frees its memory while a buffer of it is held.
             Ok(unsafe { slice::from_raw_parts(buffer.buf_ptr().cast(), length) })
         }
         _ => Err(PyValueError::new_err("the buffer must be contiguous")),
