@@ -44,6 +44,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [tokens.md](tokens.md): scoped tokens, and why a worker asks the leader instead of checking a pass.
 - [tls.md](tls.md): TLS on every port, what it costs, and how a mismatch explains itself.
 - [dashboard.md](dashboard.md): what the dashboard asks of the leader, and what that costs.
+- [python-recipes.md](python-recipes.md): storing a function as source, as a pickle, or as both; and `fork`.
 - [local-launcher.md](local-launcher.md): why `regrow up` has no daemon.
 - [metrics.md](metrics.md): what a scrape costs, when a node is ready, and what systemd may not take from a worker.
 

@@ -1,6 +1,6 @@
 """Stages as a job file (docs/jobs.md), which the Rust client checks, uploads and submits."""
 
-import hashlib
+import filecmp
 import itertools
 from collections.abc import Iterable
 from pathlib import Path
@@ -9,6 +9,7 @@ from typing import Any
 from . import _interpreter, _native
 from ._program import START_FILE
 from ._task import SEPARATOR
+from .errors import Invalid
 from .recipes import Input, Stage, Submitted
 
 # Without it the order of a set of strings differs in the trial, and the recipe is refused.
@@ -39,6 +40,7 @@ class JobFile:
 
     def __init__(self, client: _native.Client, names: dict[Stage, str], folder: Path) -> None:
         self._client, self._names, self._folder = client, names, folder
+        self._written: dict[object, Path] = {}
         self._allowed = _interpreter.allowed_runtime(client.cluster_dir)
 
     def stages(self) -> list[dict[str, Any]]:
@@ -66,19 +68,22 @@ class JobFile:
         return {
             "command": command,
             "env": _ENVIRONMENT | python.environment | settings.env,
-            "bundle": [str(path) for path in [*self._write(program.files), *settings.include]],
+            "bundle": [str(path) for path in self._write(program.files, settings.include)],
             "runtime": list(dict.fromkeys([*python.runtime, *settings.runtime])),
             "no_lineage": settings.no_lineage,
         }
 
-    def _write(self, files: dict[str, bytes]) -> list[Path]:
+    def _write(self, files: dict[str, bytes], include: list[Path]) -> list[Path]:
         """Stages with the same files share a folder, so that the client uploads it once."""
-        folder = self._folder / hashlib.sha256(repr(sorted(files.items())).encode()).hexdigest()
-        if not folder.exists():
+        key = (*files.items(), *include)
+        if key not in self._written:
+            folder = self._written[key] = self._folder / str(len(self._written))
             for path, contents in files.items():
                 (folder / path).parent.mkdir(parents=True, exist_ok=True)
                 (folder / path).write_bytes(contents)
-        return sorted(folder.iterdir())
+            for local in include:
+                _link(local, folder / local.name)
+        return sorted(self._written[key].iterdir())
 
     def _input(self, given: Input) -> dict[str, Any]:
         source: dict[str, Any]
@@ -101,3 +106,19 @@ class JobFile:
             if self._client.first_path(prefix + "/"):
                 return {"prefix": prefix + "/"}
         return {"prefix": prefix}
+
+
+def _link(local: Path, name: Path) -> None:
+    """Merges an included folder with its modules that are stored already. Its caches stay out,
+    since they differ from run to run."""
+    if local.is_dir():
+        name.mkdir(exist_ok=True)
+        for inner in local.iterdir():
+            if inner.name not in ("__pycache__", ".git"):
+                _link(inner, name / inner.name)
+    elif not local.is_file():
+        raise Invalid(f"cannot include {local} in a recipe: it is no file or folder")
+    elif not name.exists():
+        name.symlink_to(local)
+    elif not filecmp.cmp(local, name, shallow=False):
+        raise Invalid(f"cannot include {local} in a recipe: another file has its name there")

@@ -26,6 +26,7 @@ class Modules:
         self.installed: set[str] = set()
         """The installed packages that are imported."""
         self._seen: set[str] = set()
+        self._stored: set[str] = set()
         self._packages = _interpreter.package_folders()
         self._standard = [os.path.realpath(sysconfig.get_path("stdlib"))]
 
@@ -47,6 +48,10 @@ class Modules:
         elif not _interpreter.is_within(folder, self._standard):
             self._store(name, spec, Path(spec.origin))
 
+    def is_stored(self, name: str) -> bool:
+        self.add(name)
+        return name in self._stored
+
     def add_import(self, statement: Import, package: str | None) -> None:
         """Stores what a statement in `package` would import."""
         try:
@@ -61,6 +66,7 @@ class Modules:
             self.add(f"{name}.{inner}")
 
     def _store(self, name: str, spec: ModuleSpec, origin: Path) -> None:
+        self._stored.add(name)
         package = name if spec.submodule_search_locations else name.rpartition(".")[0]
         stem = "__init__" if spec.submodule_search_locations else name.rpartition(".")[2]
         folder = Path(*package.split("."))

@@ -5,6 +5,7 @@ script would run it. Any other module is imported by the task. journal/python-re
 """
 
 import builtins
+import contextlib
 import functools
 import io
 import linecache
@@ -13,8 +14,9 @@ import pickle
 import re
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from datetime import date, datetime, timedelta
 from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, ModuleType
 from typing import Any, NamedTuple
 
@@ -29,6 +31,7 @@ _SCRIPTS = ("__main__", "__mp_main__")
 _CLOUDPICKLE_CLASS_ID = re.compile("[0-9a-f]{32}")
 _ATTRIBUTES = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__")
 _SET_FOR_TASK = ("__name__", "__file__", "__package__", "__builtins__")
+_SETTINGS = (str, bytes, int, float, bool, type(None), date, datetime, timedelta)
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 
 Reduced = tuple[Any, ...]
@@ -197,29 +200,41 @@ class Pickler(pickle._Pickler):
             attributes["__module__"] = "__main__"
         # A library may read a helper's annotations. The recipe's would only cost imports.
         if function is not self._root:
-            attributes["__annotations__"] = function.__annotations__
-        submodules, used = self._used_by(function)
+            # Python 3.14 evaluates them only now.
+            with contextlib.suppress(NameError):
+                attributes["__annotations__"] = function.__annotations__
+        steps, used = self._used_by(function)
         bare = (self._codes[id(code)], self._globals_for(names), function.__closure__)
-        state = (submodules, used, attributes)
+        state = (steps, used, attributes)
         return _task.bare_function, bare, state, None, None, _task.fill_function
 
-    def _used_by(self, function: FunctionType) -> tuple[list[ModuleType], dict[str, _Named]]:
-        """The submodules that it reaches as attributes, and the globals to copy for it."""
+    def _used_by(self, function: FunctionType) -> tuple[list[object], dict[str, _Named]]:
+        """What to do to the modules that it uses, and the globals to copy for it."""
         cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
         closure = {name: value for name, cell in cells for value in _contents(cell)}
         names = function.__globals__
-        submodules, used = [], {}
+        steps: list[object] = []
+        used = {}
         for is_global, (name, *attributes) in _bytecode.dotted_names(function.__code__):
             value = (names if is_global else closure).get(name)
             if is_global and name in names and self._is_copied(names) and name not in _SET_FOR_TASK:
                 used[name] = _Named(f"`{name}`, which {function.__qualname__} uses", value)
-            for attribute in attributes:
-                if isinstance(value, ModuleType):
-                    value = getattr(value, attribute, None)
-                    # `os.path` is `posixpath` here, and needs no import of its own.
-                    if isinstance(value, ModuleType) and value.__name__.endswith(f".{attribute}"):
-                        submodules += [value] if _is_importable(vars(value)) else []
-        return submodules, used
+            steps += self._reach(value, attributes)
+        return steps, used
+
+    def _reach(self, value: object, attributes: list[str]) -> Iterator[object]:
+        """What makes `value.a.b` the same in the task, when they are unpickled."""
+        for attribute in attributes:
+            if not isinstance(value, ModuleType) or not _is_importable(vars(value)):
+                return
+            module, value = value, getattr(value, attribute, NotImplemented)
+            # Importing a package does not import its submodules.
+            if isinstance(value, ModuleType) and value.__name__.endswith(f".{attribute}"):
+                yield from [value] if _is_importable(vars(value)) else []
+            # `config.DAY` may have been set since the import, or from this process's variables.
+            is_setting = type(value) in _SETTINGS and not attribute.startswith("__")
+            if is_setting and self.modules.is_stored(module.__name__):
+                yield _Call(setattr, (module, attribute, value))
 
     def _globals_for(self, names: dict[str, Any]) -> _Call:
         name = str(names.get("__name__"))

@@ -64,6 +64,11 @@ def _report(error: Exception) -> None:
             "there on every worker. If it is your own module, import it with an `import` "
             "statement or name it in `@regrow.recipe(include=[...])`."
         )
+    if isinstance(error, FileNotFoundError):
+        error.add_note(
+            "A task sees only its inputs and its recipe. To store a file of yours with that, use "
+            "`@regrow.recipe(include=[...])`."
+        )
     frames = error.__traceback__
     traceback.print_exception(type(error), error, frames and frames.tb_next)
 
@@ -147,7 +152,7 @@ def bare_function(code: bytes, names: "dict[str, Any]", cells: "Any") -> Functio
 
 
 def fill_function(function: FunctionType, state: "tuple[Any, ...]") -> None:
-    _submodules, names, attributes = state
+    _steps, names, attributes = state
     function.__globals__.update(names)
     for name, value in attributes.items():
         setattr(function, name, value)

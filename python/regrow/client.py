@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any, Literal, overload
 
 from . import _native
+from .errors import NotFound
 from .jobs import Job
 from .reader import Reader
 from .recipes import Stage
@@ -48,6 +49,8 @@ class Client:
         It has no recipe, so it is durable before this returns, at durable storage's speed.
         """
         if isinstance(data, str | os.PathLike):
+            if not os.path.exists(data):
+                raise NotFound(f"there is no local file {data!r:.200}; to save text, pass bytes")
             return FileInfo(**self._native.put_file(path, data))
         # A copy, since another thread could change anything but `bytes` during the upload.
         whole = data if isinstance(data, bytes) else memoryview(data).tobytes()

@@ -33,7 +33,7 @@ def test_errors_are_also_the_built_in_ones(cluster, bucket):
     with pytest.raises(ValueError, match="no-slash"):
         cluster.stat("no-slash")
     with pytest.raises(PermissionError):
-        regrow.Client(cluster.config, token="not the right token at all").status()
+        regrow.Client(cluster.config, token="0" * 64).status()
 
 
 def test_a_pickled_cluster_is_a_client_that_does_not_own_it(cluster):

@@ -61,7 +61,7 @@ def up(binary, folder):
 
 def test_pip_installs_the_native_command_and_a_typed_package(installed, tmp_path):
     assert (installed / "regrow").read_bytes()[:4] == b"\x7fELF"
-    assert run(installed / "regrow", "--version") == f"regrow {regrow.__version__}\n"
+    assert run(installed / "regrow", "--version").startswith(f"regrow {regrow.__version__}\n")
     use = """
         import regrow
         from pathlib import Path

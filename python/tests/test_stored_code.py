@@ -104,6 +104,19 @@ PROGRAMS = {
             from loose.inner import late
             return shop.prices.total(), double(4), Money(3), late.VALUE
     """,
+    "a module's setting that the script changed": """
+        import far, shop.prices
+        far.N = 10
+        def result(): return far.N, shop.prices.total()
+    """,
+    "data frames and expressions as globals": """
+        import duckdb, pandas as pd, polars as pl
+        RATES, DOUBLE = pd.DataFrame({"k": ["a", "b"], "x": [1, 2]}), pl.col("x") * 2
+        def result():
+            rates = RATES
+            total = duckdb.sql("select sum(x) from rates").fetchall()
+            return total, pl.from_pandas(RATES).select(DOUBLE).rows()
+    """,
 }
 NEIGHBOURS = {
     "beside.py": """
@@ -190,6 +203,18 @@ def test_included_files_and_variables_reach_the_task(cluster, tmp_path):
             outputs[0].write_text(rate + os.environ["UNIT"])
     """
     assert run_script(tmp_path, program, {"rates.csv": "19"}).endswith(" 19%\n")
+
+
+def test_an_included_package_brings_its_data(cluster, tmp_path):
+    files = {"sql/__init__.py": "", "sql/q.sql": "select"}
+    program = """
+        import importlib.resources, sql
+        @regrow.recipe(include=sql.__path__)
+        def f(outputs):
+            outputs[0].write_text((importlib.resources.files(sql) / "q.sql").read_text())
+    """
+    assert run_script(tmp_path, program, files).endswith(" select\n")
+    assert "include=[" in run_script(tmp_path, program.replace("sql.__path__", "[]"), files)
 
 
 def test_a_task_imports_nothing_heavy(cluster, tmp_path):

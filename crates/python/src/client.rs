@@ -64,7 +64,7 @@ impl Client {
         };
         let config_file = std::path::absolute(config_file)?;
         let config = Config::read(&config_file).map_err(raise)?;
-        let token = token.and_then(|text| serde_json::from_value(text.into()).ok());
+        let token = token.map(|text| text.parse()).transpose().map_err(raise)?;
         let patience = match patience_s.map(seconds).transpose()? {
             Some(limit) => Patience { answer: limit, rebuild: limit, ..Patience::default() },
             None => Patience::default(),

@@ -1,7 +1,7 @@
 //! The cluster's answers as plain values, with the fields of the classes in `regrow.views`.
 
 use pyo3::prelude::*;
-use regrow_core::{ClusterStatus, ErrorKind, FileInfo, JobInfo, JobState, Lineage};
+use regrow_core::{ClusterStatus, Error, FileInfo, JobInfo, JobState, Lineage};
 use serde_json::{Value, json};
 
 /// Dictionaries, lists, strings and numbers.
@@ -47,8 +47,8 @@ pub(crate) fn job(job: &JobInfo) -> Value {
         JobState::Failed(failure) => ("failed", Some(failure)),
     };
     let failure = failure.map(|failure| {
-        let kind: ErrorKind = failure.error.kind;
-        json!({ "kind": kind, "message": failure.error.message, "stderr": failure.stderr })
+        let Error { kind, message } = &failure.error;
+        json!({ "kind": kind, "message": message, "stderr": failure.stderr })
     });
     let stages = job.stages.iter().map(
         |stage| json!({ "name": stage.name, "tasks": stage.tasks, "tasks_saved": stage.tasks_saved }),
