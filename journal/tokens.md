@@ -20,6 +20,15 @@ Three ways were weighed. Only the last was built.
 The price is paid by scoped tokens alone: one more call to the leader for each file read, two more commits for
 each upload, and no reads while there is no leader.
 
+Medians of 500 files of 4 KiB from Python, the two tokens taking turns, with three coordinators on a machine that
+was heavily overloaded, so only the differences mean much:
+
+| | cluster's token | scoped token |
+|---|---|---|
+| put | 15.6 ms | 21.0 ms |
+| first read | 1.5 ms | 2.7 ms |
+| read again within 5 s | 1.2 ms | 1.3 ms |
+
 ## What the leader used to take on trust
 
 Each of these was harmless with one token. They were found by reading every request as a thief would.

@@ -6,9 +6,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use regrow_core::{
     Action, AttemptResult, ByteCount, ByteRate, ChunkDigests, ClusterId, Command, Core, Epoch,
-    ErrorKind, Event, Hello, Incarnation, JobSpec, JobState, Keep, Limits, MemoryStore, Naming,
-    Outcome, Peer, Recipe, RecipeRef, Report, Request, RequestId, RequestToken, Response, Result,
-    SessionId, Settings, StageSpec, Success, WorkerInfo, policy,
+    ErrorKind, Event, Hello, Incarnation, InputSource, InputSpec, JobId, JobSpec, JobState, Keep,
+    Limits, Mapping, MemoryStore, Naming, Outcome, Peer, Recipe, RecipeRef, Report, Request,
+    RequestId, RequestToken, Response, Result, Right, Scope, SessionId, Settings, StageSpec,
+    Success, TokenId, WallTime, WorkerInfo, policy,
 };
 
 const CLUSTER: ClusterId = ClusterId(1);
@@ -208,4 +209,77 @@ fn a_client_may_remove_the_paths_that_an_ending_job_has_yet_to() {
         panic!("jobs are listed")
     };
     assert_eq!(jobs.items[0].state, JobState::Succeeded);
+}
+
+fn create_token(id: u64, life: Option<Duration>) -> Request {
+    let rights = [Right::Read, Right::Write, Right::Run].into_iter();
+    let scope = rights.fold(Scope::default(), |scope, right| scope.with(right, ["b"]));
+    let (token, id) = (RequestToken(id.into()), TokenId(id));
+    Request::CreateToken { token, id, name: "holder".into(), scope, life }
+}
+
+fn scoped(holder: u64, request: Request) -> Event {
+    Event::ScopedRequest(RequestId(1), TokenId(holder), Box::new(request))
+}
+
+#[test]
+fn a_clock_that_goes_back_does_not_revive_an_expired_token() {
+    let mut core = core();
+    ask(&mut core, create_token(1, Some(Duration::from_secs(5)))).unwrap();
+    let is_admitted_at = |unix_millis| {
+        core.set_wall_time(WallTime { unix_millis });
+        core.handle(Duration::ZERO, scoped(1, Request::Status));
+        matches!(core.take_batch().unwrap().actions[..], [Action::Reply(_, Ok(_))])
+    };
+    assert_eq!([4999, 5000, 0].map(is_admitted_at), [true, false, false]);
+}
+
+/// The standard error that `reader`'s job gets when a file that token 1 made cannot be regrown.
+fn stderr_of_a_failed_rebuild_for(reader: u64) -> String {
+    let mut core = core();
+    let join = |number| {
+        let worker = WorkerInfo { incarnation: Incarnation(number), ..worker() };
+        let hello = Hello { worker, cluster: None, running: vec![], finished: vec![] };
+        [Report::Hello(Box::new(hello)), Report::InventoryDone]
+            .map(|report| Event::Report(SessionId(number), report))
+    };
+    let submit = |holder, number, inputs| {
+        let recipe = RecipeRef::Inline(Recipe { command: vec!["a".into()], ..Recipe::default() });
+        let naming = Naming::Folder(format!("/b/{number}"));
+        let stages = vec![StageSpec { recipe, naming, inputs, ..stage(number) }];
+        let job = JobSpec { name: "job".into(), stages };
+        scoped(holder, Request::Submit { token: RequestToken(number.into()), job })
+    };
+    let mut now = Duration::ZERO;
+    let mut settle = |core: &mut Core, mut due: VecDeque<Event>, outcome: Outcome| {
+        for _ in 0..30 {
+            now += Duration::from_millis(10);
+            core.handle(now, due.pop_front().unwrap_or(Event::Tick));
+            for action in core.take_batch().into_iter().flat_map(|batch| batch.actions) {
+                if let Action::Command(session, Command::Run(task)) = action {
+                    let result = AttemptResult { attempt: task.attempt, outcome: outcome.clone() };
+                    due.push_back(Event::Report(session, Report::Finished(Box::new(result))));
+                }
+            }
+        }
+    };
+    for id in [1, 2] {
+        ask(&mut core, create_token(id, None)).unwrap();
+    }
+    let made = join(1).into_iter().chain([submit(1, 1, Vec::new())]);
+    settle(&mut core, made.collect(), Outcome::Succeeded(success(1)));
+
+    let input = InputSpec { source: InputSource::Prefix("/b/1/".into()), mapping: Mapping::Gather };
+    let lost = [Event::SessionEnded(SessionId(1))].into_iter().chain(join(2));
+    let failure = Outcome::Failed { why: "it crashed".into(), stderr: "a secret".into() };
+    settle(&mut core, lost.chain([submit(reader, 2, vec![input])]).collect(), failure);
+    let watched = ask(&mut core, Request::WatchJob { job: JobId(2), wait: Duration::ZERO });
+    let Ok(Response::Job(job)) = watched else { panic!("{watched:?}") };
+    let JobState::Failed(failure) = job.state else { panic!("{job:?}") };
+    failure.stderr
+}
+
+#[test]
+fn what_a_failed_rebuild_printed_is_shown_only_to_its_own_owner() {
+    assert_eq!([1, 2].map(stderr_of_a_failed_rebuild_for), ["a secret", ""]);
 }

@@ -235,3 +235,17 @@ fn a_holder_gets_past_a_paused_leader_and_reads_a_file_that_was_lost() {
     assert!(etl.regrow("cat /own/made").succeeds().stdout == expected);
     site.cluster.resume(&leader).unwrap();
 }
+
+#[test]
+fn with_tls_a_holders_files_work_wherever_they_are_moved_and_hold_no_key() {
+    let site = Site::up("--workers 1 --tls");
+    site.json("token create away --read own --write own --client-config made/away.toml");
+    std::fs::rename(site.path("made"), site.path("moved")).unwrap();
+    let authority = std::fs::read_to_string(site.path("moved/away.pem")).unwrap();
+    assert!(!authority.contains("PRIVATE KEY"));
+
+    let away = Holder { site: &site, name: "moved/away", id: String::new() };
+    away.regrow("put moved/away.pem /own/file").succeeds();
+    assert_eq!(away.regrow("cat /own/file").succeeds().text(), authority);
+    away.is_refused("put moved/away.pem /other/file");
+}
