@@ -59,7 +59,7 @@ pub(crate) async fn run(format: Format) -> Result<()> {
     let local = config.cluster_dir.as_deref().and_then(|dir| open_local(dir).ok());
 
     let coordinators = describe_all(&config.coordinators, &token, tls.as_ref()).await?;
-    let leader = ask_leader(&coordinators, &token, tls.as_ref()).await;
+    let leader = ask_leader(&coordinators, &token, tls.as_ref()).await?;
     let status = leader.as_ref().map(|(_, status)| status);
     let mut nodes = coordinators;
     for node in &mut nodes {
@@ -119,16 +119,18 @@ async fn ask_leader(
     coordinators: &[NodeLine],
     token: &Token,
     tls: Option<&Tls>,
-) -> Option<(String, ClusterStatus)> {
+) -> Result<Option<(String, ClusterStatus)>> {
     for node in coordinators.iter().filter(|node| node.leader) {
-        let mut client = control::connect(&node.address, token, tls).ok()?;
-        if let Ok(Ok(answer)) = timeout(LEADER_PATIENCE, client.call(Request::Status)).await
-            && let Ok(Response::Status(status)) = answer.into_inner()
-        {
-            return Some((node.address.clone(), *status));
+        let Ok(mut client) = control::connect(&node.address, token, tls) else { continue };
+        let answer = timeout(LEADER_PATIENCE, client.call(Request::Status)).await;
+        match answer.ok().and_then(|answer| Some(answer.ok()?.into_inner())) {
+            Some(Ok(Response::Status(status))) => return Ok(Some((node.address.clone(), *status))),
+            // Only the leader knows that a token is revoked.
+            Some(Err(error)) if error.kind == ErrorKind::Unauthorized => return Err(error.into()),
+            _ => {}
         }
     }
-    None
+    Ok(None)
 }
 
 /// The bundled durable service, which the leader knows of only through its workers.
@@ -189,6 +191,11 @@ fn with_local_nodes(mut heard: Vec<NodeLine>, local: &Cluster, has_leader: bool)
     lines
 }
 
+/// A scoped token is told zero.
+fn told(pid: u32) -> Option<u32> {
+    (pid != 0).then_some(pid)
+}
+
 impl NodeLine {
     fn silent(role: Role, address: String) -> Self {
         Self {
@@ -212,7 +219,7 @@ impl NodeLine {
             name: status.name,
             role: Role::Coordinator,
             rack: status.rack,
-            pid: Some(status.pid),
+            pid: told(status.pid),
             dir: status.dir,
             up: true,
             leader: status.is_leader,
@@ -232,7 +239,7 @@ impl NodeLine {
             name: info.peer.name.clone(),
             role: Role::Worker,
             rack: info.rack.clone(),
-            pid: Some(info.pid),
+            pid: told(info.pid),
             dir: info.dir.clone(),
             up,
             leader: false,

@@ -200,7 +200,9 @@ fn rights_revocations_and_expiries_outlive_the_leader_and_revoking_cancels_jobs(
 
     site.regrow(&format!("token revoke {}", leaked.id)).succeeds();
     site.regrow(&format!("token revoke {} --keep-jobs", retired.id)).succeeds();
-    leaked.regrow("cat /own/a").fails(1, &["revoked"]);
+    for line in ["cat /own/a", "status"] {
+        leaked.regrow(line).fails(1, &["revoked"]);
+    }
     eventually("the token expired", || brief.regrow("ls /").stderr.contains("expired"));
     site.cluster.kill(&[site.cluster.leader().unwrap().unwrap()]).unwrap();
 
