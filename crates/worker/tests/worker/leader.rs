@@ -108,6 +108,8 @@ impl Coordinator for Service {
                     }
                     let _ = forward.send(match report {
                         Report::Memory { used } => Report::Alive { memory_used: used },
+                        // Every session starts with it, so it is nothing that a test left behind.
+                        Report::Addresses(_) => continue,
                         report => report,
                     });
                 }
