@@ -24,6 +24,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [eviction.md](eviction.md): what a full worker gives up first.
 - [repeatable-tasks.md](repeatable-tasks.md): making ordinary programs give the same bytes twice.
 - [launch-cost.md](launch-cost.md): what pinning costs each task, and how most of that was removed.
+- [python-speed.md](python-speed.md): TPC-H in Python stages against plain processes, and what a first run costs.
 
 ## Bytes
 
@@ -98,4 +99,4 @@ commit are of `c8f9900`.
 | planted bugs missed (`5a56cbf`) | 0 of 6 | 0 of 7 |
 | on 11 VMs, with power cuts (`5a56cbf`): violations | 0 | 0, in 49 faults and 583,217 operations |
 
-Not built yet: the `python` benchmark.
+The `python` benchmark's figures are in [python-speed.md](python-speed.md).

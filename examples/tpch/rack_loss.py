@@ -22,15 +22,14 @@ def rebuilds(cluster, since_s):
     return sum(attempt["purpose"] == "rebuild" for attempt in attempts(cluster, since_s))
 
 
-def kill_in_mid_run(cluster, jobs, parts, since_s):
+def kill_in_mid_run(cluster, job, parts, since_s):
     """Waits until a third of the tasks are saved and a shuffle is partly written, and then kills
     the rack that wrote most of it. Nobody has read those files yet, so they have no other copy.
 
     Returns the rack, and the share of the tasks that had been saved when it was dead.
     """
     racks = {node["name"]: node["rack"] for node in cluster.nodes()}
-    while not all(job.info().has_ended for job in jobs):
-        saved, total = progress(jobs)
+    while not (info := job.info()).has_ended:
         ran = {it["task"]: it for it in attempts(cluster, since_s) if it["purpose"] in FIRST_RUNS}
         writers = defaultdict(list)
         for task, attempt in ran.items():
@@ -38,15 +37,9 @@ def kill_in_mid_run(cluster, jobs, parts, since_s):
                 writers[task.split(".")[0]].append(racks[attempt["worker"]])
         unfinished = [found for found in writers.values() if len(found) <= parts - 2]
         # A task that has run but is not saved yet would only be retried, and not rebuilt.
-        if unfinished and saved == len(ran) and saved >= total / 3:
+        if unfinished and len(ran) == info.tasks_saved >= info.tasks / 3:
             rack = max(unfinished[0], key=unfinished[0].count)
             cluster.kill(rack)
-            return rack, progress(jobs)[0] / total
+            return rack, job.info().tasks_saved / info.tasks
         time.sleep(LOOK_EVERY_S)
-    raise RuntimeError("the jobs ended before there was a good moment to kill a rack")
-
-
-def progress(jobs):
-    """How many tasks are saved, and how many there are."""
-    infos = [job.info() for job in jobs]
-    return sum(info.tasks_saved for info in infos), sum(info.tasks for info in infos)
+    raise RuntimeError("the job ended before there was a good moment to kill a rack")

@@ -19,11 +19,12 @@ def upload(cluster, tables):
 
 
 def submit(folder, parameters, partitions):
-    """Starts a job for each query, whose answer will be `folder`/QUERY."""
-    return [
-        regrow.submit(QUERIES[name]([f"{folder}/{name}"], partitions, **values), name=name)
+    """Starts one job for all the queries. Each one's answer will be `folder`/QUERY."""
+    answers = [
+        QUERIES[name]([f"{folder}/{name}"], partitions, **values)
         for name, values in parameters.items()
     ]
+    return regrow.submit(*answers, name="tpch")
 
 
 def wrong_answers(cluster, folder, expected):
@@ -53,11 +54,10 @@ def main():
         expected = data.expected(tables, parameters)
 
         start = time.time()
-        jobs = submit("/answers", parameters, options.parts)
-        rack, saved = rack_loss.kill_in_mid_run(cluster, jobs, options.parts, start)
+        job = submit("/answers", parameters, options.parts)
+        rack, saved = rack_loss.kill_in_mid_run(cluster, job, options.parts, start)
         print(f"Killed {rack} with {saved:.0%} of the tasks saved", flush=True)
-        for job in jobs:
-            job.wait()
+        job.wait()
         print(f"Tasks run again to regrow what it held: {rack_loss.rebuilds(cluster, start)}")
         wrong = wrong_answers(cluster, "/answers", expected)
 

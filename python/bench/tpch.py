@@ -56,13 +56,12 @@ class Comparison:
     def on_cluster(self, result, parameters, expected, loses_rack):
         answers = f"/answers/{result.name}"
         cpu_before, since, start = self.cluster_cpu_s(), time.time(), time.perf_counter()
-        jobs = example.submit(answers, parameters, self.parts)
+        job = example.submit(answers, parameters, self.parts)
         if loses_rack:
             _, result.saved_at_kill = rack_loss.kill_in_mid_run(
-                self.cluster, jobs, self.parts, since
+                self.cluster, job, self.parts, since
             )
-        for job in jobs:
-            job.wait(progress=False)
+        job.wait(progress=False)
         result.regrow_s = time.perf_counter() - start
         result.regrow_cpu_s = self.cluster_cpu_s() - cpu_before
         result.rebuilds = rack_loss.rebuilds(self.cluster, since)
