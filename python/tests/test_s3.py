@@ -49,18 +49,6 @@ def test_a_key_is_a_path_and_has_one_etag_everywhere(
     assert abs(head["LastModified"] - datetime.now(UTC)) < timedelta(minutes=10)
 
 
-def test_an_empty_put_that_awaits_100_continue_does_not_spoil_the_next_answer(
-    endpoint: Endpoint, bucket: str
-) -> None:
-    s3 = endpoint.boto3()
-    expect = {"Expect": "100-continue"}
-    s3.meta.events.register(
-        "before-call.s3.PutObject", lambda params, **_: params["headers"].update(expect)
-    )
-    s3.put_object(Bucket=bucket, Key="empty", Body=b"")
-    assert s3.put_object(Bucket=bucket, Key="next", Body=b"next")["ETag"]
-
-
 def test_ranges_and_conditions_on_a_read(s3: Any, bucket: str) -> None:
     data = os.urandom(3 * MIB)
     etag = s3.put_object(Bucket=bucket, Key="k", Body=data)["ETag"]

@@ -43,7 +43,8 @@ def test_s3fs_treats_a_bucket_as_a_file_system(endpoint: Endpoint, bucket: str) 
         assert file.read(2 * MIB) == data[7 * MIB + 1 : 9 * MIB + 1]
     assert fs.cat_file(f"{bucket}/d/large", start=-5) == data[-5:]
     assert fs.isdir(f"{bucket}/d/e") and fs.du(bucket) == len(data) + 5
-    fs.mv(f"{bucket}/d", f"{bucket}/moved", recursive=True)
+    fs.copy(f"{bucket}/d", f"{bucket}/moved", recursive=True)
+    fs.rm(f"{bucket}/d", recursive=True)
     assert fs.glob(f"{bucket}/*/*") == [f"{bucket}/moved/e", f"{bucket}/moved/large"]
     assert fs.cat(f"{bucket}/moved/large") == data
 
@@ -121,6 +122,7 @@ def test_the_aws_cli_syncs_copies_and_removes(
         os.utime(tmp_path / "up" / name, (1e9, 1e9))
     root = f"s3://{bucket}"
     aws("mb", root)
+    # The empty file matters: the CLI misreads the answer after it, if the connection is reused.
     aws("sync", tmp_path / "up", f"{root}/one")
     assert aws("sync", tmp_path / "up", f"{root}/one") == b"", "nothing has changed"
     aws("mv", "--recursive", f"{root}/one", f"{root}/two")

@@ -91,7 +91,7 @@ pub(crate) async fn answer(
     if must_be_absent && response.status() == StatusCode::PRECONDITION_FAILED {
         name_the_condition(&mut response);
     }
-    // A refused body may be unread. And once botocore has had an answer in place of "100 Continue",
+    // A refused body may be unread. And once the AWS CLI has had an answer in place of "100 Continue",
     // as it does for an empty body, it misreads the next answer on that connection.
     if is_put && !response.status().is_success() || awaits_continue_in_vain {
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
