@@ -37,6 +37,7 @@ durable storage. An entry's figures are of the code as it then was.
 
 ## Coordinators and clients
 
+- [s3-gateway.md](s3-gateway.md): S3 over immutable files: where parts wait, folders, ETags and overwrites.
 - [metadata-store.md](metadata-store.md): Raft over RocksDB, with a log of writes and not commands.
 - [restarted-coordinators.md](restarted-coordinators.md): coming back with an old or empty disk.
 - [metadata-scale.md](metadata-scale.md): fifty million files, a thousand workers, and where one Raft group ends.

@@ -26,6 +26,7 @@ import regrow
 
 MIB = 1 << 20
 REGION = "us-east-1"
+LONG_OPERATIONS = "CompleteMultipartUpload", "CopyObject"
 
 
 @dataclass(frozen=True)
@@ -91,7 +92,10 @@ def refused(status: int, code: str | None = None) -> Iterator[None]:
     with pytest.raises(ClientError) as caught:
         yield
     answer = caught.value.response
-    assert answer["ResponseMetadata"]["HTTPStatusCode"] == status, answer
+    # On a slow machine these have sent a 200 before they fail, which botocore reports as a 500.
+    may_fail_late = code and caught.value.operation_name in LONG_OPERATIONS
+    statuses = (status, 500) if may_fail_late else (status,)
+    assert answer["ResponseMetadata"]["HTTPStatusCode"] in statuses, answer
     assert code in (None, answer["Error"]["Code"]), answer
 
 

@@ -41,7 +41,7 @@ def test_a_key_is_a_path_and_has_one_etag_everywhere(
     [listed] = s3.list_objects_v2(Bucket=bucket)["Contents"]
 
     assert got["Body"].read() == data
-    assert cluster.command("stat", f"/{bucket}/a/b")
+    assert bytes(cluster.read(f"/{bucket}/a/b")) == data and cluster.stat(f"/{bucket}/a/b").durable
     assert got["ETag"] == head["ETag"] == listed["ETag"] == etag
     assert not re.fullmatch('"[0-9a-f]{32}"', etag), "clients would take it for an MD5"
     assert head["ContentLength"] == listed["Size"] == size

@@ -90,6 +90,17 @@ def test_a_missing_or_wrong_key_is_refused(cluster: regrow.LocalCluster) -> None
             s3.list_buckets()
 
 
+def test_a_refused_writer_that_is_still_sending_hears_why(cluster: regrow.LocalCluster) -> None:
+    endpoint = Endpoint.of(cluster)
+    for status, signer in (409, endpoint), (403, replace(endpoint, secret_key="wrong")):
+        s3 = signer.boto3()
+        s3.meta.events.register(
+            "before-sign", lambda request, **_: request.headers.__delitem__("Expect")
+        )
+        with refused(status):
+            s3.put_object(Bucket="raw", Key="k", Body=bytes(16 * MIB))
+
+
 def test_a_scoped_key_has_its_tokens_rights_until_that_is_revoked(
     cluster: regrow.LocalCluster,
 ) -> None:

@@ -18,6 +18,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use crate::linger::Lingering;
+
 /// How long a client is left without a byte in a lull. AWS's C++ library gives up after 3 s.
 const SILENCE_MAX: Duration = Duration::from_millis(1500);
 const XML_DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
@@ -78,7 +80,9 @@ pub(crate) async fn answer(
     let awaits_continue_in_vain =
         request.headers().contains_key(EXPECT) && request.body().is_end_stream();
     let mut answer = Box::pin(async move {
-        s3.call(request.map(Body::from)).await.inspect(|response| stopwatch.stop(response))
+        s3.call(request.map(Lingering::new).map(Body::http_body))
+            .await
+            .inspect(|response| stopwatch.stop(response))
     });
     let mut response = tokio::select! {
         response = &mut answer => response?,

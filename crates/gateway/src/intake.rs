@@ -6,7 +6,6 @@ use std::{io, mem, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
-use hyper::header::EXPECT;
 use regrow_core::{ByteCount, Content, Digester};
 use regrow_durable::service::{Checksums, declared_length};
 use s3s::{
@@ -21,8 +20,6 @@ use tokio_util::io::StreamReader;
 const BODY_MAX: ByteCount = ByteCount::gib(5);
 /// How long a writer may send nothing.
 const STALL_MAX: Duration = Duration::from_secs(60);
-/// How long the rest of a refused body is read for.
-const DISCARD_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) type Pieces = BoxStream<'static, S3Result<Bytes>>;
 
@@ -32,9 +29,8 @@ pub(crate) struct Intake {
     pub(crate) size: Option<ByteCount>,
     taken: ByteCount,
     digester: Digester,
+    /// Only a request's own body has them.
     checksums: Option<Checksums>,
-    /// The writer sends nothing until the first piece is asked for.
-    is_held_back: bool,
     end: Option<Content>,
     /// The checksums that the writer asked for, once they are verified.
     pub(crate) checksum: Checksum,
@@ -44,8 +40,8 @@ pub(crate) struct Intake {
 
 impl Intake {
     pub(crate) fn new(pieces: Pieces, size: Option<ByteCount>) -> Self {
-        let (taken, digester, checksums, is_held_back, end, checksum, failure) = Default::default();
-        Self { pieces, size, taken, digester, checksums, is_held_back, end, checksum, failure }
+        let (taken, digester, checksums, end, checksum, failure) = Default::default();
+        Self { pieces, size, taken, digester, checksums, end, checksum, failure }
     }
 
     pub(crate) fn of_request<T>(request: &S3Request<T>, body: Option<StreamingBlob>) -> Self {
@@ -58,7 +54,6 @@ impl Intake {
         let (headers, trailers) = (&request.headers, request.trailing_headers.clone());
         Self {
             checksums: Some(Checksums::promised_by(headers.clone(), trailers)),
-            is_held_back: headers.contains_key(EXPECT),
             ..Self::new(pieces.fuse().boxed(), declared_length(headers).map(ByteCount))
         }
     }
@@ -71,7 +66,6 @@ impl Intake {
         if self.checksums.is_some() && self.size.unwrap_or(self.taken) > BODY_MAX {
             return Err(s3_error!(EntityTooLarge, "send more than {BODY_MAX} in parts"));
         }
-        self.is_held_back = false;
         let piece = self.pieces.try_next().await?;
         self.taken += ByteCount(piece.as_ref().map_or(0, Bytes::len) as u64);
         let is_off = |size: &ByteCount| self.taken > *size || piece.is_none() && self.taken < *size;
@@ -110,13 +104,5 @@ impl Intake {
             }
         });
         StreamReader::new(pieces.boxed())
-    }
-
-    /// Lets a refused writer finish sending, since it would see a broken pipe and not the reason.
-    pub(crate) async fn discard(mut self) {
-        if !self.is_held_back && self.end.is_none() {
-            let rest = async { while let Ok(Some(_)) = self.pieces.try_next().await {} };
-            let _ = timeout(DISCARD_MAX, rest).await;
-        }
     }
 }

@@ -8,6 +8,7 @@ mod errors;
 mod gauges;
 mod http;
 mod intake;
+mod linger;
 mod listing;
 mod multipart;
 mod names;

@@ -46,17 +46,6 @@ impl Operations {
     }
 }
 
-/// The ETag and the checksums of a body that was taken, or the error once the body is out of the way.
-async fn conclude(taken: S3Result<ETag>, intake: Intake) -> S3Result<(Option<ETag>, Checksum)> {
-    match taken {
-        Ok(etag) => Ok((Some(etag), intake.checksum)),
-        Err(error) => {
-            intake.discard().await;
-            Err(error)
-        }
-    }
-}
-
 fn plain<T: Default>() -> Answer<T> {
     Ok(S3Response::new(T::default()))
 }
@@ -165,12 +154,11 @@ impl S3 for Operations {
         let client = self.callers.of(&request)?;
         let body = request.input.body.take();
         let mut intake = Intake::of_request(&request, body);
-        let taken = async {
-            let target = Target::of(&request.input.bucket, &request.input.key)?;
-            let _turn = self.turn().await?;
-            write::put(&client, &target, Terms::of(&request.headers)?, &mut intake).await
-        };
-        let (e_tag, checksum) = conclude(taken.await, intake).await?;
+        let target = Target::of(&request.input.bucket, &request.input.key)?;
+        let _turn = self.turn().await?;
+        let e_tag =
+            Some(write::put(&client, &target, Terms::of(&request.headers)?, &mut intake).await?);
+        let checksum = intake.checksum;
         Ok(S3Response::new(PutObjectOutput {
             e_tag,
             checksum_crc32: checksum.checksum_crc32,
@@ -230,12 +218,10 @@ impl S3 for Operations {
         let body = request.input.body.take();
         let mut intake = Intake::of_request(&request, body);
         let UploadPartInput { bucket, key, upload_id, part_number, .. } = request.input;
-        let taken = async {
-            let upload = self.multipart.find(&client, &bucket, &key, &upload_id).await?;
-            let _turn = self.turn().await?;
-            self.multipart.add_part(&upload, part_number, &mut intake).await
-        };
-        let (e_tag, checksum) = conclude(taken.await, intake).await?;
+        let upload = self.multipart.find(&client, &bucket, &key, &upload_id).await?;
+        let _turn = self.turn().await?;
+        let e_tag = Some(self.multipart.add_part(&upload, part_number, &mut intake).await?);
+        let checksum = intake.checksum;
         Ok(S3Response::new(UploadPartOutput {
             e_tag,
             checksum_crc32: checksum.checksum_crc32,

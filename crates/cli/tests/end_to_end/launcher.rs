@@ -50,7 +50,7 @@ fn up_again_starts_only_what_is_missing_with_the_same_settings() {
     }
     let status = site.json("status");
     assert_eq!(status["settings"]["budget_s"], 77.0);
-    assert_eq!(status.to_string().matches(r#""up":true"#).count(), 7);
+    assert_eq!(status.to_string().matches(r#""up":true"#).count(), 8);
     site.assert_unharmed();
 }
 
