@@ -41,6 +41,12 @@ takes its range before it releases the GIL, and gives it back if it fails. A tes
 One gap is not ours to close: a garbage collection that ran Python code between DuckDB's two calls could still part them,
 as it could for `BytesIO`. We have not seen it.
 
+## Scripts that aborted as they ended
+A script whose last line read a pyarrow dataset died with `terminate called without an active exception` in 13 of 60 runs
+on a very busy machine. We suspected our buffers, but with fsspec's own local filesystem it was 11 of 60. Presumably
+pyarrow's threads want the GIL to drop their files after the interpreter has begun to end. With a pause of 0.1 s at exit
+it was 0 of 60, so the filesystem makes one if pyarrow is loaded. That makes it rare, not impossible.
+
 ## Where a file waits while it is written
 Sending each write straight to a worker needs no local space. But a worker takes 32 uploads at once, and a partitioned
 write keeps a file open for each partition, so it would wait for itself. Nor can a stream start over when its worker

@@ -3,9 +3,12 @@
 Nothing is cached: jobs add and remove files all the time, so every answer is the leader's.
 """
 
+import atexit
 import contextlib
 import os
 import shutil
+import sys
+import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -30,6 +33,7 @@ Item = TypeVar("Item")
 
 _THREADS_MAX = 8
 _COPY_BYTES = 4 << 20
+_EXIT_GRACE_S = 0.1
 
 
 class _OnePerCluster(type(AbstractFileSystem)):  # type: ignore[misc]
@@ -461,3 +465,11 @@ def _for_each(work: Callable[[Item], object], items: list[Item]) -> None:
     else:
         with ThreadPoolExecutor(_THREADS_MAX) as threads:
             list(threads.map(work, items))
+
+
+@atexit.register
+def _let_pyarrow_finish() -> None:
+    """Its threads let go of Python's files just after a read returns, and abort the process if the
+    interpreter has begun to end by then. There is nothing of theirs to wait on."""
+    if "pyarrow.fs" in sys.modules:
+        time.sleep(_EXIT_GRACE_S)
