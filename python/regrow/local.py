@@ -7,6 +7,7 @@ import select
 import signal
 import subprocess
 import tempfile
+import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, Self
@@ -69,6 +70,16 @@ class LocalCluster(Client):
         except BaseException:
             self.close()
             raise
+
+    @property
+    def s3_options(self) -> dict[str, Any]:
+        """The cluster's S3 endpoint and keys, for `S3FileSystem(**...)` or `storage_options`."""
+        url = tomllib.loads((self.dir / "client.toml").read_text())["s3_endpoint"]
+        secret = (self.dir / "token").read_text().strip()
+        options = {"endpoint_url": url, "key": "regrow", "secret": secret}
+        if url.startswith("https:"):
+            options["client_kwargs"] = {"verify": str(self.dir / "tls" / "ca.pem")}
+        return options
 
     def command(self, *arguments: LocalPath) -> str:
         """Runs `regrow ARGUMENTS` on this cluster, and gives what it prints."""

@@ -9,6 +9,7 @@ from typing import Any
 
 import botocore
 import pytest
+import s3fs
 from botocore.exceptions import SSLError
 from s3_support import MIB, Endpoint, Upload, body, keys, refused
 
@@ -68,6 +69,7 @@ def test_it_speaks_only_tls_and_takes_boto3s_trailing_checksums(
         s3.put_object(Bucket=bucket, Key=name, Body=data[:size])
         assert body(s3, bucket, name) == data[:size]
     assert body(s3, bucket, "parts") == data and b"aws-chunked" in encodings
+    assert s3fs.S3FileSystem(**cluster.s3_options).cat("raw/k") == b"raw"
     with pytest.raises(SSLError):
         replace(endpoint, ca_file=None).boto3().list_buckets()
     with refused(400):

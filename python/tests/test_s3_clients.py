@@ -23,8 +23,8 @@ def endpoint(cluster: regrow.LocalCluster) -> Endpoint:
     return Endpoint.of(cluster)
 
 
-def test_s3fs_treats_a_bucket_as_a_file_system(endpoint: Endpoint, bucket: str) -> None:
-    options = {"endpoint_url": endpoint.url, "key": "regrow", "secret": endpoint.secret_key}
+def test_s3fs_treats_a_bucket_as_a_file_system(cluster: regrow.LocalCluster, bucket: str) -> None:
+    options = cluster.s3_options
     fs, data = s3fs.S3FileSystem(**options, use_listings_cache=False), os.urandom(12 * MIB)
     assert not fs.exists(bucket)
     fs.mkdir(bucket)
