@@ -5,7 +5,8 @@ a scrape of the leader is two ordinary requests, `Status` and `Activity`, whose 
 leader gives the cluster's figures, so sums count nothing twice. It gives one series for each worker and the rest by
 rack; a worker's memory comes from that worker. With 300 idle workers, on a machine with a load of 97, six scrapes took
 4 to 11 ms and were 32 KB each. Only requests, attempts and served bytes are counted as they happen. The port runs on a
-runtime that the node already has, and being scraped added at most 0.1 MiB to an idle worker.
+runtime that the node already has, and being scraped added at most 0.1 MiB to an idle worker. Four such workers had
+18.4 to 18.9 MiB with the port and 18.3 to 18.7 without; before TLS, the gateway and all else joined the binary, 15.4 to 16.1.
 
 **Workers of a local cluster keep their HTTP port for life**, though their data port is any. Otherwise every restart
 would make `prometheus.yml` wrong. The launcher holds a socket for each port that it claims, and a thousand are nearly

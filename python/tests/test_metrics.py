@@ -69,6 +69,7 @@ def test_the_metrics_token_opens_nothing_else(cluster: regrow.LocalCluster, tmp_
         done = subprocess.run([cluster.binary, *line.split()], env=environment, capture_output=True)
         assert (done.returncode, done.stdout) == (1, b""), done
         assert b"token" in done.stderr
+    assert get(f"{urls(cluster)['coordinator-0']}/api/jobs", token_of(cluster))[0] == 401
 
 
 def test_the_alerts_and_the_guide_name_the_metrics_that_exist(cluster: regrow.LocalCluster) -> None:

@@ -61,7 +61,7 @@ impl<Sent, Received: DeserializeOwned> Decoder for Postcard<Sent, Received> {
         let bytes = buffer.copy_to_bytes(buffer.remaining());
         // Not `invalid_argument`, after which a client would not try again.
         let message = checksum::verified(&bytes).map_err(|why| {
-            tracing::warn!("{why}");
+            tracing::warn!(%why, "refused a damaged message");
             Status::data_loss(why)
         })?;
         postcard::from_bytes(message)
