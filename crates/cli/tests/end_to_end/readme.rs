@@ -1,6 +1,7 @@
-//! The README's first pipeline and first job, run from the README's own text.
+//! Every command in the README, run from the README's own text.
 
 use std::{
+    collections::BTreeSet,
     fs,
     os::unix::fs::symlink,
     time::{Duration, Instant},
@@ -64,4 +65,50 @@ fn the_first_job_runs_as_it_is_written() {
     let mut counts: Vec<_> = counts.lines().map(str::trim).collect();
     counts.sort_unstable();
     assert_eq!(counts, ["1 c", "2 b", "3 a"]);
+}
+
+/// The commands of the README's opening, which cannot be run from here: crates/bench/tests runs the
+/// demo, and the other is what runs this.
+const OPENING: [&str; 2] = ["./dev demo", "./dev test"];
+/// The blocks that are run: above, and by python/tests/test_install.py.
+const RUN: [(&str, &str); 4] = [
+    ("A first pipeline", "sh"),
+    ("A first pipeline", "toml"),
+    ("From Python", "sh"),
+    ("From Python", "python"),
+];
+
+#[test]
+fn the_readme_has_no_block_of_code_that_no_test_runs() {
+    for section in README.split("\n## ") {
+        let title = section.lines().next().unwrap();
+        for block in section.split("```").skip(1).step_by(2) {
+            let (language, code) = block.split_once('\n').unwrap();
+            let is_opening = code.lines().all(|line| OPENING.iter().any(|it| line.starts_with(it)));
+            assert!(is_opening || RUN.contains(&(title, language)), "run or move this:\n{code}");
+        }
+    }
+}
+
+#[test]
+fn every_command_in_the_readmes_prose_runs() {
+    let prose: String = README.split("```").step_by(2).collect();
+    let quoted = prose.split('`').skip(1).step_by(2);
+    let commands: BTreeSet<_> = quoted.filter_map(|it| it.strip_prefix("regrow ")).collect();
+    assert!(commands.contains("status"));
+
+    let site = Site::up("");
+    site.write("split.sh", SPLIT);
+    site.write("JOB.toml", code("toml"));
+    site.put("/books/one", "a b c a");
+    for command in commands {
+        if command.split(' ').next() == Some("up") {
+            let user = User::new();
+            let folder = user.path(".local/state/regrow/cluster");
+            let _watchdog = Watchdog::start(&user.binary, &folder).unwrap();
+            user.regrow(&format!("{command} --detach")).succeeds();
+        } else {
+            site.regrow(command).succeeds();
+        }
+    }
 }
