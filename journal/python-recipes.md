@@ -76,5 +76,8 @@ that it inherits, since dropping them would touch both, and makes its own. The l
 taken with the GIL, which `os.fork` holds, so no child finds them taken.
 
 `rand` does not reseed a thread's generator after a fork, so siblings would draw the same request tokens. Each
-call therefore reseeds it if the process id has changed. With four threads in calls all the while, 3,000 writes
+call therefore reseeds it if the process id has changed. With that line taken out, the first pool of the test
+lost a write that had been acknowledged: the leader took it for a retry of a sibling's.
+
+With four threads in calls all the while, 3,000 writes
 and reads by the children of 750 forked pools all returned, with the right bytes. The test does 100.
