@@ -278,3 +278,22 @@ names another file. Now the one codec and the data frames have the checksum, and
 `InvalidArgument`, which Raft retries but a client does not, so it is `DataLoss` now. A checksum would also have stopped
 nearly all of the port fuzzer's damage short of the parser, so that now damages some messages before they get theirs.
 Tests: `a_control_message_with_any_one_bit_flipped_is_refused_as_lost`, `a_data_frame_with_any_one_bit_flipped_is_refused`.
+
+## A Python task ran with its modules' default settings
+
+Found in review, by comparing tasks with local calls. After `tuned.configure(rate=7)`, a task that called `tuned.price(2)`
+imported the module afresh and used a rate of 1. It passed its trial, since it was wrong in the same way each time. Only a
+scalar that the recipe itself read as `module.NAME` was carried over. Now the names in all the user's code that the function
+can reach are collected, and the data of those names in stored modules, their classes and their objects is set again in the
+task. Carrying all of a module's data would have been simpler, but would store a password that the task never reads. Paths
+near the module are left out, since `__file__` differs in the task. `decimal`'s precision was lost likewise, and a module
+edited since its import silently ran the new code, which now warns. **Not fixed:** state in other kinds of object, and in
+libraries. Tests: the "settings" and "decimals" cases of `test_a_task_gives_what_a_call_does_and_each_run_the_same_recipe`.
+
+## A move through fsspec lost a file, and a transaction its text
+
+Found in review. In a bucket that allows overwrites, `mv("d/", "d/z/")` copied `d/x` over `d/z/x` before it copied that, and
+reported success. A move is now planned first, and refused if a target is another of its sources or targets. And a text file
+still open at the end of a transaction was saved empty, since its text waited in Python's wrapper; that now writes through.
+Tests: `test_a_move_that_would_write_over_one_of_its_own_files_moves_nothing`,
+`test_a_transaction_saves_all_the_text_of_a_file_that_is_still_open`.

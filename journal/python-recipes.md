@@ -36,8 +36,8 @@ cloudpickle 3.1.3.
   lines, and where the function was written is no part of the recipe. The client knows, and puts the real
   names and lines back.
 - Other modules of the user's are stored as source and `.pyc`, found by the import instructions in bytecode,
-  and imported as usual. Their state at the client is lost, as with `multiprocessing`'s spawn. The commonest
-  case, `config.DAY = ...`, is carried over if the function reads it by that name.
+  and imported as usual. Their state at the client was at first lost, as with `multiprocessing`'s spawn, but for
+  a `config.DAY` that the function itself read. That gave [wrong answers](bugs-found.md), so their data is now set again.
 - Classes are still cloudpickle's work, less the id. It is stored with the recipe only when there is one.
 
 All six work this way, and each gave one set of bytes in all five runs. The tests of stored code and of jobs

@@ -4,7 +4,7 @@ import dis
 import importlib.util
 import marshal
 from collections.abc import Iterator
-from types import CodeType
+from types import CellType, CodeType
 from typing import NamedTuple
 
 _UNCHECKED_HASH = (1).to_bytes(4, "little")
@@ -46,12 +46,24 @@ def dotted_names(code: CodeType) -> list[tuple[bool, list[str]]]:
     return found
 
 
+def assigned_globals(code: CodeType) -> set[str]:
+    return {step.argval for step in _instructions(code) if step.opname == "STORE_GLOBAL"}
+
+
 def imports(code: CodeType) -> Iterator[Import]:
     """Every import statement, whether or not it would be reached."""
     steps = list(_instructions(code))
     for at, step in enumerate(steps):
         if step.opname == "IMPORT_NAME":
             yield Import(step.argval, steps[at - 1].argval or (), steps[at - 2].argval)
+
+
+def contents(cell: CellType) -> list[object]:
+    """Its value, unless the variable has none yet."""
+    try:
+        return [cell.cell_contents]
+    except ValueError:
+        return []
 
 
 def last_line(code: CodeType) -> int:

@@ -5,8 +5,10 @@ import importlib.util
 import os
 import sys
 import sysconfig
-from importlib.machinery import ModuleSpec, PathFinder
+import warnings
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
+from types import CodeType, FunctionType
 
 from . import _bytecode, _interpreter
 from ._bytecode import Import
@@ -48,9 +50,12 @@ class Modules:
         elif not _interpreter.is_within(folder, self._standard):
             self._store(name, spec, Path(spec.origin))
 
-    def is_stored(self, name: str) -> bool:
-        self.add(name)
-        return name in self._stored
+    def is_users(self, name: object) -> bool:
+        """Whether it is one of the user's own that has been stored."""
+        return name in self._stored and str(name).partition(".")[0] not in _ALWAYS_STORED
+
+    def users(self) -> list[str]:
+        return sorted(filter(self.is_users, self._stored))
 
     def add_import(self, statement: Import, package: str | None) -> None:
         """Stores what a statement in `package` would import."""
@@ -79,12 +84,30 @@ class Modules:
         self.files[f"{folder / '__pycache__' / stem}.{sys.implementation.cache_tag}.pyc"] = compiled
         for statement in imports:
             self.add_import(statement, package)
+        # Another loader, such as pytest's, may have rewritten the code.
+        is_plain = type(spec.loader) is SourceFileLoader and not sys.flags.optimize
+        if is_plain and self.is_users(name) and _is_edited(name, source, path):
+            why = f"{origin} has changed since it was imported, and tasks will run the new code"
+            warnings.warn(f"{why}; reload it or restart Python", RuntimeWarning, stacklevel=2)
+
+
+def _is_edited(name: str, source: bytes, path: str) -> bool:
+    """Whether a function of the module as it was imported is no longer in its file."""
+    loaded = vars(sys.modules[name]) if name in sys.modules else {}
+    functions = (it.__code__ for it in loaded.values() if type(it) is FunctionType)
+    codes = {code for code in functions if code.co_filename == loaded.get("__file__")}
+    return not codes <= set(_bytecode.nested(_compile(source, path)))
+
+
+@functools.lru_cache(maxsize=1024)
+def _compile(source: bytes, path: str) -> CodeType:
+    return compile(source, f"/program/{path}", "exec", dont_inherit=True, optimize=0)
 
 
 @functools.lru_cache(maxsize=1024)
 def compile_module(source: bytes, path: str) -> tuple[bytes, list[Import]]:
     """Its .pyc file, without which every task would compile it, and what it imports."""
-    code = compile(source, f"/program/{path}", "exec", dont_inherit=True, optimize=0)
+    code = _compile(source, path)
     return _bytecode.pyc(source, code), list(_bytecode.imports(code))
 
 

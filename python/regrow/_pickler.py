@@ -6,6 +6,7 @@ script would run it. Any other module is imported by the task. journal/python-re
 
 import builtins
 import contextlib
+import decimal
 import functools
 import io
 import linecache
@@ -16,14 +17,14 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from datetime import date, datetime, timedelta
 from types import BuiltinMethodType, CellType, CodeType, FunctionType, MethodType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import cloudpickle
 
 from . import _bytecode, _task
 from ._modules import Modules
+from ._state import State
 from .errors import Invalid
 
 SOURCE_FILE = "_regrow_source.py"
@@ -31,7 +32,7 @@ _SCRIPTS = ("__main__", "__mp_main__")
 _CLOUDPICKLE_CLASS_ID = re.compile("[0-9a-f]{32}")
 _ATTRIBUTES = ("__name__", "__qualname__", "__module__", "__doc__", "__defaults__")
 _SET_FOR_TASK = ("__name__", "__file__", "__package__", "__builtins__")
-_SETTINGS = (str, bytes, int, float, bool, type(None), date, datetime, timedelta)
+_DISPATCHER = cast(FunctionType, functools.singledispatch(repr)).__code__
 _LOCKS = {type(threading.Lock()): threading.Lock, type(threading.RLock()): threading.RLock}
 
 Reduced = tuple[Any, ...]
@@ -81,6 +82,10 @@ class _Named(NamedTuple):
     value: object
 
 
+class Surroundings:
+    """Unpickling it makes the task's modules as they are here. It goes after all that uses them."""
+
+
 class Pickler(pickle._Pickler):
     """The pickler written in Python, since that in C does not let sets be sorted."""
 
@@ -90,6 +95,7 @@ class Pickler(pickle._Pickler):
         self.modules = Modules()
         self.source = Source()
         self._root = root
+        self._state = State(self.modules, lambda function: self._is_copied(function.__globals__))
         self._cloudpickle = cloudpickle.Pickler(io.BytesIO(), protocol=5)
         self.dispatch_table = self._cloudpickle.dispatch_table
         self._strings: dict[str, str] = {}
@@ -124,10 +130,13 @@ class Pickler(pickle._Pickler):
         if home in _SCRIPTS:
             raise pickle.PicklingError(f"{value!r} can only be found by running the script")
         self.modules.add(home)
+        self._state.reach(value)
         super().save_global(value, name)  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         kind = type(value)
+        if kind is Surroundings:
+            return _task.same, (self._surroundings(),)
         if kind is FunctionType:
             return self._function(value)
         if kind is CellType:
@@ -155,6 +164,18 @@ class Pickler(pickle._Pickler):
         if kind.__name__ == "TypeVar" and kind in self.dispatch_table:
             return _without_class_id(self.dispatch_table[kind](value))
         return self._class(value) if isinstance(value, type) else NotImplemented
+
+    def _surroundings(self) -> list[object]:
+        if settings := self._state.new_settings():
+            steps = [
+                _Named(".".join([it.module, *it.path]), _Call(_task.restore, (*it,)))
+                for it in settings
+            ]
+            return [*steps, Surroundings()]
+        now, default = decimal.getcontext(), decimal.DefaultContext
+        if (now.prec, now.rounding) == (default.prec, default.rounding):
+            return []
+        return [_Call(_task.round_decimals, (now.prec, now.rounding))]
 
     def _class(self, cls: type) -> Any:
         reduced = _without_class_id(self._cloudpickle.reducer_override(cls))
@@ -187,8 +208,13 @@ class Pickler(pickle._Pickler):
     def _function(self, function: FunctionType) -> Any:
         if not self._is_by_value(function):
             self.modules.add(function.__module__)
+            self._state.reach(function)
             return NotImplemented
         code, names = function.__code__, function.__globals__
+        if code is _DISPATCHER:
+            cases = dict(vars(function)["registry"])
+            return functools.singledispatch, (cases[object],), cases, None, None, _task.register
+        self._state.reach(code)
         if id(code) not in self._codes:
             self._codes[id(code)] = _bytecode.dump(self.source.add(code, names))
         for statement in _bytecode.imports(code):
@@ -211,7 +237,7 @@ class Pickler(pickle._Pickler):
     def _used_by(self, function: FunctionType) -> tuple[list[object], dict[str, _Named]]:
         """What to do to the modules that it uses, and the globals to copy for it."""
         cells = zip(function.__code__.co_freevars, function.__closure__ or (), strict=True)
-        closure = {name: value for name, cell in cells for value in _contents(cell)}
+        closure = {name: value for name, cell in cells for value in _bytecode.contents(cell)}
         names = function.__globals__
         steps: list[object] = []
         used = {}
@@ -227,14 +253,10 @@ class Pickler(pickle._Pickler):
         for attribute in attributes:
             if not isinstance(value, ModuleType) or not _is_importable(vars(value)):
                 return
-            module, value = value, getattr(value, attribute, NotImplemented)
+            value = getattr(value, attribute, NotImplemented)
             # Importing a package does not import its submodules.
             if isinstance(value, ModuleType) and value.__name__.endswith(f".{attribute}"):
                 yield from [value] if _is_importable(vars(value)) else []
-            # `config.DAY` may have been set since the import, or from this process's variables.
-            is_setting = type(value) in _SETTINGS and not attribute.startswith("__")
-            if is_setting and self.modules.is_stored(module.__name__):
-                yield _Call(setattr, (module, attribute, value))
 
     def _globals_for(self, names: dict[str, Any]) -> _Call:
         name = str(names.get("__name__"))
@@ -260,16 +282,10 @@ def _is_importable(names: dict[str, Any]) -> bool:
 
 
 def _cell(cell: CellType) -> Reduced:
-    named = [_Named("a variable of an enclosing function", value) for value in _contents(cell)]
+    named = [
+        _Named("a variable of an enclosing function", value) for value in _bytecode.contents(cell)
+    ]
     return _task.empty_cell, (), named or None, None, None, _task.fill_cell
-
-
-def _contents(cell: CellType) -> list[object]:
-    """Its value, unless the variable has none yet."""
-    try:
-        return [cell.cell_contents]
-    except ValueError:
-        return []
 
 
 def _order(item: object) -> tuple[str, str]:

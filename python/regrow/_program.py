@@ -10,7 +10,7 @@ from pathlib import Path
 
 from . import _task
 from ._modules import compile_module
-from ._pickler import SOURCE_FILE, Excerpt, Pickler
+from ._pickler import SOURCE_FILE, Excerpt, Pickler, Surroundings
 from .errors import Invalid
 
 START_FILE = "_regrow_start.py"
@@ -51,7 +51,7 @@ class Program:
         wanted = [name for name in ("task", "tasks") if name in declared and name not in params]
 
         pickler = Pickler(inspect.unwrap(function))
-        pickled = pickler.dumps((function, stored_params, wanted))
+        pickled = pickler.dumps((function, stored_params, wanted, Surroundings()))
         version = "{}.{}".format(*sys.version_info)
         files = {
             START_FILE: _START.format(tag=sys.implementation.cache_tag, version=version).encode(),

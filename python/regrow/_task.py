@@ -38,7 +38,7 @@ def main(arguments: list[str]) -> None:
         # Imports make many objects and no garbage.
         gc.disable()
         with open(f"/program/{FUNCTION_FILE}", "rb") as stored:
-            function, params, wanted = loads(stored.read())
+            function, params, wanted, _ = loads(stored.read())
         params.update(_param(word) for word in words)
         params.update(it for it in [("task", int(task)), ("tasks", int(tasks))] if it[0] in wanted)
         gc.enable()
@@ -162,6 +162,39 @@ def cached(function: FunctionType, settings: "dict[str, Any]") -> object:
     from functools import lru_cache
 
     return lru_cache(**settings)(function)
+
+
+def register(dispatcher: "Any", cases: "dict[type, Any]") -> None:
+    for kind, function in cases.items():
+        dispatcher.register(kind, function)
+
+
+def restore(home: str, path: tuple[str, ...], value: "Any", is_whole: bool) -> None:
+    owner: Any = module(home)
+    for name in path[:-1]:
+        owner = getattr(owner, name, None)
+    # The client may have made the owner on first use, as the task then will.
+    if not hasattr(owner, "__dict__"):
+        return
+    old = vars(owner).get(path[-1])
+    if type(old) is type(value) and type(old) in (list, dict, set):
+        # In place, since default arguments and other modules may have it too.
+        if is_whole and old is not value:
+            old.clear()
+        if old is not value:
+            (old.extend if type(old) is list else old.update)(value)
+    elif not is_whole:
+        return
+    elif isinstance(owner, type):
+        setattr(owner, path[-1], value)
+    else:
+        vars(owner)[path[-1]] = value
+
+
+def round_decimals(digits: int, rounding: str) -> None:
+    from decimal import getcontext
+
+    getcontext().prec, getcontext().rounding = digits, rounding
 
 
 def same(value: object) -> object:

@@ -344,11 +344,23 @@ class RegrowFileSystem(AbstractFileSystem, metaclass=_OnePerCluster):  # type: i
             return
         if self._intrans:
             raise NotImplementedError("a move in a transaction would lose its files if that failed")
-        mover = _Mover(self)
-        mover.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise")
-        if not mover.sources and not recursive and self.isdir(path1):
+        plan = _Plan(self)
+        plan.copy(path1, path2, recursive=recursive, maxdepth=maxdepth, on_error="raise")
+        if not plan.moves and not recursive and self.isdir(path1):
             raise IsADirectoryError(f"{path1} is a folder; move it with recursive=True")
-        _for_each(self._remove_if_there, sorted(mover.sources - mover.targets))
+        moves = [(source, target) for source, target in plan.moves if source != target]
+        files = [(source, target) for source, target in moves if self.isfile(source)]
+        taken = {source for source, _ in files} | {it for it, to in plan.moves if it == to}
+        for source, target in files:
+            if target in taken:
+                raise Invalid(
+                    f"cannot move /{source}: a file of this move would be lost at /{target}"
+                )
+            taken.add(target)
+        for source, target in moves:
+            self.cp_file(source, target)
+        left = {source for source, _ in moves} - {target for _, target in plan.moves}
+        _for_each(self._remove_if_there, sorted(left))
 
     # Folders, buckets and removal
 
@@ -427,23 +439,19 @@ class RegrowFileSystem(AbstractFileSystem, metaclass=_OnePerCluster):  # type: i
                 self._tree.mark_folder(f"/{name}", False)
 
 
-class _Mover:
-    """Runs fsspec's own `copy`, and notes what it copied."""
+class _Plan:
+    """Runs fsspec's own `copy`, only to learn what it would copy where."""
 
     copy = AbstractFileSystem.copy
 
     def __init__(self, files: RegrowFileSystem) -> None:
         self._files = files
         self.expand_path, self.isdir = files.expand_path, files.isdir
-        self.sources: set[str] = set()
-        self.targets: set[str] = set()
+        self.moves: dict[tuple[str, str], None] = {}
 
     def cp_file(self, path1: str, path2: str) -> None:
         source, target = self._files._strip_protocol([path1, path2])
-        if source != target:
-            self._files.cp_file(source, target)
-        self.sources.add(source)
-        self.targets.add(target)
+        self.moves[source, target] = None
 
 
 def _info(key: str, facts: tuple[int, str, float] | None) -> Info:

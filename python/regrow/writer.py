@@ -128,6 +128,8 @@ class TextWriter(io.TextIOWrapper):
 
     def __init__(self, writer: Writer, **options: Any) -> None:
         self._writer = writer
+        # A transaction commits the writer, and knows nothing of text that waits here.
+        options["write_through"] = not writer._autocommit
         super().__init__(writer, **options)  # type: ignore[arg-type]
 
     def close(self) -> None:

@@ -255,3 +255,20 @@ def test_a_failure_is_never_taken_for_a_missing_file(fs, tree):
             with pytest.raises(regrow.TryAgain):
                 getattr(orphan, ask)("b/k")
     assert fsspec.filesystem("regrow") is fs
+
+
+def test_a_move_that_would_write_over_one_of_its_own_files_moves_nothing(fs, bucket):
+    fs.mkdir(bucket, allow_overwrite=True)
+    files = {f"{bucket}/d/x": b"outer", f"{bucket}/d/z/x": b"inner"}
+    fs.pipe(files)
+    for source, target in [(f"{bucket}/d/", f"{bucket}/d/z/"), (list(files), f"{bucket}/flat/")]:
+        with pytest.raises(ValueError, match="would be lost"):
+            fs.mv(source, target, recursive=True)
+        assert fs.cat(fs.find(bucket)) == files
+
+
+def test_a_transaction_saves_all_the_text_of_a_file_that_is_still_open(fs, bucket):
+    with fs.transaction:
+        file = fs.open(f"{bucket}/text", "w")
+        file.write("hello")
+    assert fs.cat(f"{bucket}/text") == b"hello"

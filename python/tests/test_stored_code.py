@@ -84,6 +84,15 @@ PROGRAMS = {
             with lock, seven() as n:
                 return one(), fib(80), n, binary("101"), WORD.findall("a1b"), other([])
     """,
+    "single dispatch and the precision of decimals": """
+        import decimal, functools
+        decimal.getcontext().prec = 5
+        @functools.singledispatch
+        def third(n): return third(decimal.Decimal(n))
+        @third.register
+        def _(n: decimal.Decimal): return n / 3
+        def result(): return third(1)
+    """,
     "submodules and installed packages": """
         import concurrent.futures, os.path, xml.dom.minidom
         import numpy as np, pyarrow as pa, pyarrow.parquet
@@ -108,6 +117,30 @@ PROGRAMS = {
         import far, shop.prices
         far.N = 10
         def result(): return far.N, shop.prices.total()
+    """,
+    "settings that only a module's own code reads": """
+        import numpy, tuned
+        from tuned import price
+        tuned.configure(rate=7)
+        tuned.EXTRA["fee"] = 100
+        tuned.Limits.TOP = 9
+        tuned.MIXED["level"] = 2
+        tuned.words()
+        tuned.options.unit = "EUR"
+        tuned.WEIGHTS = numpy.arange(3)
+        tuned.rounded = lambda n: -n
+        @tuned.handler
+        def late(): return tuned.MODE
+        tuned.MODE = "strict"
+        def result(): return price(2), tuned.Limits().clip(50), tuned.describe(), tuned.words()
+    """,
+    "settings of a module that the function itself imports": """
+        import far, shop.tax
+        far.N, shop.tax.RATE = 10, 11
+        def result():
+            import far as near
+            from shop.tax import RATE
+            return near.N, RATE
     """,
     "data frames and expressions as globals": """
         import duckdb, pandas as pd, polars as pl
@@ -136,6 +169,33 @@ NEIGHBOURS = {
     "shop/tax.py": "RATE = 2",
     "shop/prices.py": "from . import RATE\ndef total():\n import far\n return far.N * RATE",
     "far.py": "N = 3",
+    "tuned.py": """
+        import functools, os, re, types
+        RATE, EXTRA, HANDLERS, WEIGHTS, MODE = 1, {}, [], [0], "lax"
+        HERE, SECRET = os.path.dirname(__file__), os.environ.get("PYTHONHASHSEED")
+        options = types.SimpleNamespace(unit="USD")
+        handler = HANDLERS.append
+        class Limits:
+            TOP = 1
+            def clip(self, n): return min(n, self.TOP)
+        def configure(rate):
+            global RATE
+            RATE = rate
+        MIXED, _is_ready, _pattern = {"level": 1, "folder": HERE}, False, None
+        def words():
+            global _is_ready, _pattern
+            if not _is_ready:
+                _is_ready, _pattern = True, re.compile("[a-z]")
+            return _pattern.findall("a" * MIXED["level"]), MIXED["folder"] == HERE
+        def connect(): return SECRET
+        def rounded(n): return n
+        @functools.lru_cache(0)
+        def rate(): return RATE
+        def price(n, extra=EXTRA): return rounded(n * rate() + extra.get("fee", len(EXTRA)))
+        def describe():
+            is_here = os.path.exists(HERE + "/tuned.py")
+            return options.unit, int(sum(WEIGHTS)), [it() for it in HANDLERS], is_here
+    """,
     "loose/inner/late.py": "VALUE = 'no __init__.py'",
 }
 WRITE_RESULT = """
@@ -172,6 +232,18 @@ def test_any_change_to_what_a_function_uses_is_a_new_recipe(cluster, tmp_path):
     ]
     recipes, results = zip(*map(str.split, runs), strict=True)
     assert results == ("2", "4", "3", "5") and len(set(recipes)) == 4
+
+
+def test_a_module_that_was_edited_since_its_import_is_warned_of(cluster, tmp_path):
+    program = """
+        import beside, pathlib, warnings
+        warnings.showwarning = lambda message, *_: print(message)
+        def result(): return beside.double(1)
+    """
+    edit = 'it = pathlib.Path(beside.__file__); it.write_text(it.read_text().replace("2 *", "3 *"))'
+    program = textwrap.dedent(program) + WRITE_RESULT
+    assert "reload" not in run_script(tmp_path, program)
+    assert "reload" in run_script(tmp_path, program + edit)
 
 
 def test_a_recipe_can_be_imported_or_be_in_a_package_that_is_run(cluster, tmp_path):
