@@ -152,6 +152,7 @@ def install(fleet: Fleet) -> None:
     fleet.follow("init")
     fleet.await_ready()
     fleet.follow("status")
+    fleet.follow("budget 15m")
     fleet.shell("printf 'b\\na\\n' > in && regrow put in /b/in")
     nodes = {node["name"]: node for node in fleet.status()["nodes"]}
     for machine in [machine for machine in MACHINES if machine != "g1"]:

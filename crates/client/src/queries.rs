@@ -1,5 +1,7 @@
 //! Typed requests about the namespace, recipes and the cluster.
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use regrow_core::{
     Activity, ClusterStatus, Entry, Explanation, FileInfo, FilePath, JobId, Lineage, LineageStage,
@@ -148,6 +150,14 @@ impl Client {
     pub async fn job_stages(&self, job: JobId) -> Result<Vec<LineageStage>> {
         match self.call(Request::JobStages { job }).await? {
             Response::Stages(stages) => Ok(stages),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Sets the budget. It is refused if that would lower it.
+    pub async fn raise_budget(&self, budget: Duration) -> Result<()> {
+        match self.call(Request::RaiseBudget { budget }).await? {
+            Response::Done => Ok(()),
             other => Err(unexpected(&other)),
         }
     }

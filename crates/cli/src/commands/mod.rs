@@ -164,6 +164,8 @@ enum ClientCommand {
     /// List, watch and cancel jobs, and read why one failed
     #[command(subcommand)]
     Job(jobs::Command),
+    /// Raise the budget, so that jobs need less of durable storage. It cannot be lowered again
+    Budget(operate::Budget),
     /// Move everything off a worker, and retire it
     Drain(operate::Drain),
     /// Check that every checkpoint which the metadata records is in durable storage
@@ -229,6 +231,7 @@ impl ClientCommand {
             Self::Recipe(command) => command.run(client, format).await,
             Self::Submit(submit) => submit.run(client, format).await,
             Self::Job(command) => command.run(client, format).await,
+            Self::Budget(budget) => budget.run(client).await,
             Self::Drain(drain) => drain.run(client).await,
             Self::Check(check) => check.run(client, format).await,
             Self::Members(command) => command.run(client, format).await,

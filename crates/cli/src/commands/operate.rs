@@ -1,4 +1,4 @@
-//! What an operator needs for real machines: `init`, `doctor` and `drain`.
+//! What an operator needs for real machines: `init`, `doctor`, `budget` and `drain`.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -61,6 +61,20 @@ impl Init {
             config.write(file)?;
         }
         output::print("The cluster is created. Workers may join it now.")
+    }
+}
+
+#[derive(clap::Args, Debug)]
+pub(crate) struct Budget {
+    /// The new budget, such as 15m
+    #[arg(value_parser = regrow_core::duration::parse)]
+    time: Duration,
+}
+
+impl Budget {
+    pub(crate) async fn run(self, client: &Client) -> Result<()> {
+        client.raise_budget(self.time).await?;
+        output::print(format_args!("The budget is now {}.", output::time(self.time)))
     }
 }
 

@@ -140,3 +140,22 @@ fn an_object_that_no_record_points_to_is_deleted_and_no_other() {
     eventually("the orphan is deleted", || !orphan.exists());
     assert_eq!(site.text("/b/kept"), "kept");
 }
+
+#[test]
+fn raising_the_budget_lets_a_held_job_through_and_outlives_the_leader() {
+    let site = Site::up("--budget 1s --budget-slots 1");
+    Pipeline::prepare(&site);
+    site.cluster.kill(&storage(&site)).unwrap();
+    let deep = Pipeline { stages: 200, work: 2000, keep_all: false };
+    let job = site.submit(&deep.job("/b"));
+    eventually("the gate holds it", || site.json("status")["totals"]["tasks_held"] != 0);
+
+    site.regrow("budget 1h").succeeds();
+    site.regrow(&format!("job watch {job}")).succeeds();
+    deep.assert_result(&site, "/b");
+
+    site.cluster.kill(&site.cluster.role(Role::Coordinator)).unwrap();
+    site.up_again();
+    assert_eq!(site.json("status")["settings"]["budget_s"], 3600.0);
+    site.regrow("budget 59m").fails(1, &["can only be raised"]);
+}

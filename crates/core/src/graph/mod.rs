@@ -36,7 +36,7 @@ pub(crate) struct Graph {
     files_loaded: u64,
     /// The first file of each record of fates that has changed since it was last written.
     unsaved_fates: BTreeSet<FileId>,
-    settings: Settings,
+    pub(crate) settings: Settings,
 }
 
 impl Graph {

@@ -6,6 +6,7 @@
 
 mod activity;
 mod buckets;
+mod budget;
 mod checkpointer;
 mod clearance;
 mod collector;

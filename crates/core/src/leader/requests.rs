@@ -107,6 +107,7 @@ impl Core {
             Request::ListTokens { after } => self.list_tokens(after.as_deref())?,
             Request::RevokeToken { id, cancel_jobs } => self.revoke_token(id, cancel_jobs)?,
             Request::Clear { holder, access } => self.clear(holder, access)?,
+            Request::RaiseBudget { budget } => self.raise_budget(budget)?,
             Request::Status => Response::Status(Box::new(self.status())),
         };
         Ok(Some(response))

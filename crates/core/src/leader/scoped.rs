@@ -103,6 +103,7 @@ impl Core {
             Request::Drain { .. }
             | Request::ListCheckpoints { .. }
             | Request::ListObjects { .. }
+            | Request::RaiseBudget { .. }
             | Request::ShowStorage
             | Request::ClaimStorage { .. }
             | Request::CreateToken { .. }

@@ -106,7 +106,7 @@ impl Core {
         let budget = Duration::try_from_secs_f64(budget_s.ceil()).unwrap_or(Duration::MAX);
         Some(format!(
             "the gate is slowing {held} jobs: durable storage absorbs {rate}, and the cuts of the \
-             running jobs need {demand}. That rate would suffice, or a budget of {}.",
+             running jobs need {demand}. That rate would suffice, or a budget of {}; see `regrow budget`.",
             humantime_serde::re::humantime::format_duration(budget)
         ))
     }

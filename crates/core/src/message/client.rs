@@ -116,6 +116,8 @@ pub enum Request {
     /// A worker asks whether the `holder` of a scoped token may have `access`.
     /// Gives [`Response::Cleared`], with the hash that an upload must have if its path names one.
     Clear { holder: TokenId, access: Access },
+    /// Sets the budget, unless that would lower it. Gives [`Response::Done`].
+    RaiseBudget { budget: Duration },
 }
 
 /// What the holder of a scoped token wants of a worker.

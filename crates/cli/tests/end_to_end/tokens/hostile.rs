@@ -153,6 +153,7 @@ async fn knowing_a_files_id_digest_and_checkpoint_does_not_open_it() {
         Request::ListObjects { after: None },
         Request::ShowStorage,
         Request::ClaimStorage { mark, replaces: None },
+        Request::RaiseBudget { budget: std::time::Duration::MAX },
         Request::Clear {
             holder: scene.id,
             access: Access::Read { file: decoy.file, checkpoint: None },
