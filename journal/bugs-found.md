@@ -297,3 +297,10 @@ reported success. A move is now planned first, and refused if a target is anothe
 still open at the end of a transaction was saved empty, since its text waited in Python's wrapper; that now writes through.
 Tests: `test_a_move_that_would_write_over_one_of_its_own_files_moves_nothing`,
 `test_a_transaction_saves_all_the_text_of_a_file_that_is_still_open`.
+
+## A GET that raced an overwrite was a 503
+
+A test of racing conditional writes failed once under load, and passed when run again. A writer that never pauses made
+it fail every time: the old file's copies go as soon as its name does, and the gateway passed on the client's "open it
+again" although it had sent nothing yet. It now opens the key again. No wrong byte was served. A large GET that has begun
+still breaks off if its key is overwritten, since the leader does not know of readers.

@@ -75,9 +75,10 @@ A child has none of the runtime's threads, and shares its parent's sockets. It l
 that it inherits, since dropping them would touch both, and makes its own. The locks around those two are only
 taken with the GIL, which `os.fork` holds, so no child finds them taken.
 
-`rand` does not reseed a thread's generator after a fork, so siblings would draw the same request tokens. Each
-call therefore reseeds it if the process id has changed. With that line taken out, the first pool of the test
-lost a write that had been acknowledged: the leader took it for a retry of a sibling's.
+`rand` does not reseed a thread's generator after a fork, so siblings would draw the same request tokens. Left
+like that, the first pool of the test lost a write that had been acknowledged: the leader took it for a retry of a
+sibling's. At first each Python call reseeded the generator. Now the client takes its tokens from the kernel, which
+no caller can forget.
 
 With four threads in calls all the while, 3,000 writes
 and reads by the children of 750 forked pools all returned, with the right bytes. The test does 100.

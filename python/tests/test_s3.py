@@ -140,6 +140,22 @@ def test_racing_conditional_writes_lose_no_update(
     assert body(s3, bucket, "counter") == b"30"
 
 
+def test_a_get_that_races_overwrites_gives_one_of_the_values_at_the_first_try(
+    cluster: regrow.LocalCluster, s3: Any, bucket: str
+) -> None:
+    cluster.command("bucket", "set", bucket, "--overwrite", "allow")
+    values = [b"%d" % number * 100 for number in range(1000)]
+    cluster.put(f"/{bucket}/k", values[0])
+    with ThreadPoolExecutor(1) as writer, ThreadPoolExecutor(4) as readers:
+        writes = writer.submit(lambda: [cluster.put(f"/{bucket}/k", value) for value in values])
+
+        def read_all_the_while(_: int) -> set[bytes]:
+            return {body(s3, bucket, "k") for _ in iter(writes.done, True)}
+
+        seen = set().union(*readers.map(read_all_the_while, range(4)))
+    assert len(writes.result()) == len(values) and len(seen) > 1 and seen <= set(values)
+
+
 @pytest.mark.parametrize("size", [10, 2 * MIB])
 def test_a_retry_of_a_put_whose_answer_was_lost_succeeds(
     endpoint: Endpoint, s3: Any, bucket: str, size: int

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
+use rand::{Rng, TryRngCore};
 use regrow_core::{ByteCount, Error, ErrorKind, Request, RequestToken, Response, Result};
 use regrow_proto::{
     Tls, Token,
@@ -256,9 +257,10 @@ impl Retry {
     }
 }
 
-/// A token for one change.
+/// A token for one change. It comes from the kernel: forked children share their parent's generator,
+/// and the leader would take their changes for retries of one.
 pub(crate) fn fresh_token() -> RequestToken {
-    RequestToken(rand::random())
+    RequestToken(rand::rngs::OsRng.unwrap_err().random())
 }
 
 /// The error for a response that does not go with its request.

@@ -114,7 +114,7 @@ impl File {
     }
 
     /// Whether its path is known to name another file now.
-    async fn was_overwritten(&self) -> bool {
+    pub async fn was_overwritten(&self) -> bool {
         self.0.client.stat(self.path()).await.is_ok_and(|now| now.id != self.id())
     }
 

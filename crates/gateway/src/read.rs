@@ -17,8 +17,9 @@ use crate::{
     names::{self, Target},
 };
 
-/// How often a key may be overwritten between being looked up and being opened.
-const OPENS_MAX: usize = 8;
+/// How often a key may be overwritten between being looked up and giving its first bytes. Against
+/// a writer that never pauses, most tries are lost.
+const OPENS_MAX: usize = 1000;
 const CONTENT_TYPE: &str = "application/octet-stream";
 
 /// What a key names now.
@@ -137,7 +138,10 @@ async fn start(
         _ => return Ok(None),
     };
     let mut rest = file.reader(range).into_stream();
-    let first = stream::iter(rest.try_next().await?).map(Ok);
+    let first = match rest.try_next().await {
+        Err(_) if file.was_overwritten().await => return Ok(None),
+        first => stream::iter(first?).map(Ok),
+    };
     let rest = rest.inspect_err(|error| tracing::warn!(%error, "a read broke off"));
     Ok(Some(first.chain(rest.map_err(errors::of_file)).boxed()))
 }

@@ -4,7 +4,6 @@
 //! nor drop what the parent made: it leaks that, and makes its own.
 
 use std::{
-    cell::Cell,
     mem,
     pin::Pin,
     process,
@@ -72,7 +71,6 @@ pub(crate) fn wait<T: Send>(
     work: impl Future<Output = Result<T>> + Send,
 ) -> PyResult<T> {
     let runtime = runtime(py)?;
-    reseed_after_fork()?;
     let mut work: Pin<Box<_>> = Box::pin(work);
     loop {
         let slice = async { tokio::time::timeout(SIGNAL_INTERVAL, &mut work).await };
@@ -85,15 +83,4 @@ pub(crate) fn wait<T: Send>(
             return Err(interrupt);
         }
     }
-}
-
-/// A child inherits its thread's generator. It would draw the same request tokens as its siblings,
-/// and the leader would take their changes for retries of one.
-fn reseed_after_fork() -> std::io::Result<()> {
-    thread_local!(static SEEDED_IN: Cell<u32> = const { Cell::new(0) });
-    if SEEDED_IN.get() != process::id() {
-        rand::rng().reseed().map_err(std::io::Error::other)?;
-        SEEDED_IN.set(process::id());
-    }
-    Ok(())
 }
