@@ -18,6 +18,7 @@ mod tests;
 use std::{
     fs::{self, File, TryLockError},
     io::{self, Read, Write},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
@@ -53,7 +54,8 @@ impl Disk {
     /// Opens `dir`, making it if it is missing.
     pub(crate) fn open(dir: &Path, tuning: &Tuning) -> anyhow::Result<Self> {
         let open = || -> anyhow::Result<Self> {
-            fs::create_dir_all(dir)?;
+            // It holds every path, and each recipe's command and environment.
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
             let lock = lock(dir)?;
             let charter = read_if_present(&dir.join("charter"))?.map(|bytes| decode(&bytes));
             let disk = Self {

@@ -183,3 +183,13 @@ fn a_folder_in_use_or_of_another_format_is_refused() {
     fs::write(dir.path().join("format"), "regrow coordinator, format 99").unwrap();
     assert!(error().contains("format 99"));
 }
+
+#[test]
+fn a_new_folder_is_closed_to_other_users() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let parent = tempfile::tempdir().unwrap();
+    let dir = parent.path().join("coordinator");
+    let _disk = Disk::open(&dir, &Tuning::default()).unwrap();
+    assert_eq!(dir.metadata().unwrap().permissions().mode() & 0o077, 0);
+}
