@@ -304,3 +304,24 @@ A test of racing conditional writes failed once under load, and passed when run 
 it fail every time: the old file's copies go as soon as its name does, and the gateway passed on the client's "open it
 again" although it had sent nothing yet. It now opens the key again. No wrong byte was served. A large GET that has begun
 still breaks off if its key is overwritten, since the leader does not know of readers.
+
+## A token that could only read could remove a file
+
+Found by reading the rights against what each request changes, and then tried. A file kept `until-consumed` loses its path
+when the last task that reads it is saved, whoever's task that is. Submission asked only for `read` on inputs, so a reader's
+job removed a path that its owner's next job had yet to read. Now such an input takes `write` wherever its stage writes. The
+check is on the planned job, so it covers paths, prefixes and stages alike. Not counting that job as a consumer would have
+taken a second count on every file. Test: `a_job_cannot_use_up_a_file_that_its_owner_may_only_read`.
+
+## A token that could only write could test guesses at a file's bytes
+
+Found in the same review. A write on condition of a digest was refused with "has changed" if the digest was wrong, and with
+"already exists" if it was right, and changed nothing either way. So a short or guessable file in a drop box could be read
+by trying each value. That condition now takes `read`, when the upload begins and at its commit.
+Test: `a_token_that_may_only_write_cannot_test_guesses_at_a_files_bytes`.
+
+## A coordinator that was started by hand left its folder open to every user
+
+Workers, durable storage and `up` create theirs with mode 700. A coordinator took the umask's, so any user of the machine
+could read every path, and every recipe's command and environment. A folder that exists keeps its mode.
+Test: `a_new_folder_is_closed_to_other_users`.

@@ -60,6 +60,7 @@ impl Core {
         host: &str,
         only_if: Precondition,
     ) -> Result<Response> {
+        caller.require_condition(&path, only_if)?;
         let may_exist = match program_hash(&path) {
             // To use a program file that is there already, it must show that it has the bytes.
             Some(hash) => {
@@ -84,6 +85,7 @@ impl Core {
         checkpoint: Checkpoint,
         only_if: Precondition,
     ) -> Result<Response> {
+        caller.require_condition(&path, only_if)?;
         let (_, upload) = self.own_ticket(caller, checkpoint.object)?;
         if upload.path != path || upload.step != UploadStep::Stored(content, checkpoint) {
             return Err(caller.refusal(&format!("has not sent that upload for {path}")));
@@ -112,6 +114,16 @@ impl Core {
     pub(super) fn forget_holders(&mut self, hash: ContentHash) {
         for (_, holder) in self.catalog.scan(&keys::program_holders(hash), None, usize::MAX) {
             self.catalog.delete(keys::program_holder(hash, holder));
+        }
+    }
+}
+
+impl TokenInfo {
+    /// Whether a digest matches says whether a guess at the file's bytes is right.
+    fn require_condition(&self, path: &FilePath, only_if: Precondition) -> Result<()> {
+        match only_if {
+            Precondition::Matches(_) => self.require(Right::Read, path.as_str()),
+            Precondition::Always | Precondition::Absent | Precondition::Present => Ok(()),
         }
     }
 }

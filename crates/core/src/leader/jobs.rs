@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     ErrorKind, JobFailure, JobId, JobInfo, JobSpec, JobState, Keep, Page, RequestId, Response,
-    Result, StageId, StageInfo, TaskId, TokenId,
+    Result, StageId, StageInfo, TaskId, TokenId, TokenInfo,
     catalog::{JobRecord, StageStatus, keys},
     graph::Stage,
 };
@@ -59,9 +59,12 @@ impl Jobs {
 }
 
 impl Core {
-    pub(super) fn submit(&mut self, spec: JobSpec, owner: Option<TokenId>) -> Result<Response> {
-        let id = JobId(self.counters.last_job.0 + 1);
+    pub(super) fn submit(&mut self, spec: JobSpec, caller: Option<&TokenInfo>) -> Result<Response> {
+        let (id, owner) = (JobId(self.counters.last_job.0 + 1), caller.map(|caller| caller.id));
         let planned = self.plan_job(id, owner, &spec)?;
+        if let Some(caller) = caller {
+            self.require_consuming(caller, &planned)?;
+        }
         self.counters.last_job = id;
         let stages = planned.into_iter().map(|stage| self.create_stage(stage)).collect();
         let record =

@@ -3,9 +3,15 @@
 //!
 //! Each token has recipe names of its own, so nobody can change what another's name runs.
 
-use super::{Core, namespace::Claim, namespace::claims_of, plan::check_name};
+use std::collections::BTreeSet;
+
+use super::{
+    Core,
+    namespace::{Claim, claims_of},
+    plan::{Planned, check_name},
+};
 use crate::{
-    ErrorKind, InputSource, JobId, JobSpec, Naming, Recipe, RecipeInfo, RecipeRef, Response,
+    ErrorKind, InputSource, JobId, JobSpec, Keep, Naming, Recipe, RecipeInfo, RecipeRef, Response,
     Result, Right, TokenInfo, catalog::keys,
 };
 
@@ -36,7 +42,25 @@ impl Core {
             require_outputs(caller, Right::Write, &stage.naming)?;
             require_outputs(caller, Right::Run, &stage.naming)?;
         }
-        self.submit(job, Some(caller.id))
+        self.submit(job, Some(caller))
+    }
+
+    /// To read a file that is kept until it is consumed is to remove it, which takes `write`.
+    pub(super) fn require_consuming(&self, caller: &TokenInfo, planned: &[Planned]) -> Result<()> {
+        let parents: BTreeSet<_> = planned.iter().flat_map(|stage| stage.plan.parents()).collect();
+        // The job's own stages are not in the graph yet.
+        for source in parents.into_iter().filter_map(|id| self.graph.stage(id)) {
+            if source.plan.keep == Keep::UntilConsumed
+                && require_outputs(caller, Right::Write, &source.plan.naming).is_err()
+            {
+                return Err(caller.refusal(&format!(
+                    "has no right to remove the outputs of {}, as reading them in a job would, \
+                     since they have keep = \"until-consumed\"",
+                    self.describe(source.id)
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn require_input(&mut self, caller: &TokenInfo, source: &InputSource) -> Result<()> {

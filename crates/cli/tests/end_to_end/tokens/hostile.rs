@@ -327,3 +327,28 @@ async fn what_the_dashboard_asks_shows_nothing_of_another_owners_job() {
     assert!(!shown(&thief).await.contains("made"));
     assert_refused(thief.call(Request::JobStages { job }).await);
 }
+
+#[tokio::test]
+async fn a_token_that_may_only_write_cannot_test_guesses_at_a_files_bytes() {
+    let Scene { operator, secret, site: _site, .. } = &Scene::new().await;
+    let scope = Scope::default().with(Right::Write, ["vault"]);
+    let writer = operator.with_token(operator.create_token("w", scope, None).await.unwrap().0);
+    let wrong = operator.put_bytes(b"a guess", &path("/vault/guess")).await.unwrap();
+
+    let mut answers = Vec::new();
+    for digest in [wrong.content.digest, secret.file.content.digest] {
+        let only_if = Precondition::Matches(digest);
+        answers.push(writer.put_bytes_if(b"", &path("/vault/secret"), only_if).await.unwrap_err());
+    }
+    assert_eq!(answers[0], answers[1]);
+    assert_eq!(answers[0].kind, ErrorKind::Unauthorized);
+
+    // Nor with a condition that first appears at the commit.
+    let (token, path) = (RequestToken(rand::random()), path("/vault/later"));
+    let ticket = begin(&writer, &path).await.unwrap();
+    let (content, checkpoint) = send(&writer, &ticket, "").await.unwrap();
+    operator.put_bytes(SECRET.as_bytes(), &path).await.unwrap();
+    let only_if = Precondition::Matches(secret.file.content.digest);
+    let commit = Request::CommitUpload { token, path, content, checkpoint, only_if };
+    assert_refused(writer.ask(&commit).await.unwrap());
+}

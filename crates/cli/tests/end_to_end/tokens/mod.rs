@@ -156,6 +156,28 @@ fn a_job_cannot_read_a_bucket_that_its_owner_cannot() {
 }
 
 #[test]
+fn a_job_cannot_use_up_a_file_that_its_owner_may_only_read() {
+    let site = Site::up("--workers 1 --slots 2");
+    let made = "[[stages]]\nname = 'made'\ncommand = ['sh', '-c', 'echo once > {out}']\n\
+                output = ['/shared/once']\nkeep = 'until-consumed'\n";
+    let job = site.submit(&format!("{made}{ENDLESS}"));
+    eventually("the file is saved", || !site.list("/shared/").is_empty());
+    let reader = Holder::new(&site, "reader", "--read shared --write own --run own");
+
+    let stage = format!("job = {job}, stage = 'made'");
+    for input in ["files = ['/shared/once']", "prefix = '/shared/'", &stage] {
+        let ended = reader.submit(&copying(input, "/own/copy"), "--wait");
+        assert_eq!(site.list("/shared/"), ["/shared/once"], "{input}");
+        ended.fails(1, &["until-consumed"]);
+    }
+    assert_eq!(reader.regrow("cat /shared/once").succeeds().text(), "once\n");
+
+    let taker = Holder::new(&site, "taker", "--read shared --write own,shared --run own");
+    taker.submit(&copying(&stage, "/own/copy"), "--wait").succeeds();
+    assert!(site.list("/shared/").is_empty());
+}
+
+#[test]
 fn each_token_has_its_own_recipe_names_and_may_share_a_program_that_it_has_too() {
     let site = Site::up("--workers 1");
     let rights = "--read own --write own --run own";
