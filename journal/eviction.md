@@ -3,7 +3,7 @@
 **Problem.** Memory is 1.2 budgets of writes, so a busy worker is always full, mostly of deleted files. What
 it drops decides what the next failure costs, and whether data that does not fit moves or thrashes.
 
-**The order** is `Cost` in `core/leader/eviction.rs`: deleted files, spare copies, durable files, the durable
+**The order** is `Cost` in `core/leader/workers/eviction.rs`: deleted files, spare copies, durable files, the durable
 *roots* that a rebuild would start from, durable files that a task will read, recomputable files that nobody
 waits for, a job's small stages and then its next cut ([checkpoint-choice.md](checkpoint-choice.md)),
 and last what must be checkpointed first.

@@ -49,7 +49,7 @@ from 7.3 and 6.9 s to 6.3 and 5.7. That is less than half, since these stops wer
 
 **Every worker uploaded DuckDB's library.** The leader refuses a path that exists, but eight workers end their first
 tasks together, and all sent the same 69 MB over one link of 100 MB/s. Now the first to ask for a large runtime file has a head
-start (`leader/head_starts.rs`), and the others ask again until it is there. If the sender dies they lose 2 s, and 1 s
+start (`leader/clients/head_starts.rs`), and the others ask again until it is there. If the sender dies they lose 2 s, and 1 s
 for each 20 MB, once. The first task after the trials started at 7.5 and 6.7 s before, and at 3.1 and 4.5 after; the
 cold run went from 17.0 and 15.1 s to 11.2 and 12.8.
 

@@ -44,7 +44,7 @@ pub(super) const BUGS: &[Bug] = &[
         name: "skip-the-gate",
         breaks: &[Promise::Budget],
         edits: &[Edit {
-            file: "crates/core/src/leader/commit.rs",
+            file: "crates/core/src/leader/tasks/commit.rs",
             old: "&& self.graph.is_within_budget(task, held.success.run_time)",
             new: "",
         }],
@@ -53,7 +53,7 @@ pub(super) const BUGS: &[Bug] = &[
         name: "serve-a-rebuild-unverified",
         breaks: &[Promise::ExactBytes],
         edits: &[Edit {
-            file: "crates/core/src/leader/results.rs",
+            file: "crates/core/src/leader/tasks/results.rs",
             old: "outputs_of(key.task, success).for_each(|copy| self.accept_copy(session, copy));",
             new: "for copy in outputs_of(key.task, success) {
                       if self.graph.file(copy.id).is_some_and(|file| !file.is_available()) {
@@ -67,7 +67,7 @@ pub(super) const BUGS: &[Bug] = &[
         name: "save-a-follower-that-read-other-bytes",
         breaks: &[Promise::ExactBytes],
         edits: &[Edit {
-            file: "crates/core/src/leader/results.rs",
+            file: "crates/core/src/leader/tasks/results.rs",
             old: "&& success.unsaved_inputs.iter().all(|input| self.graph.is_committed(input))",
             new: "",
         }],
@@ -85,7 +85,7 @@ pub(super) const BUGS: &[Bug] = &[
         name: "evict-a-quarantined-recipes-last-copy",
         breaks: &[Promise::Quarantine],
         edits: &[Edit {
-            file: "crates/core/src/leader/eviction.rs",
+            file: "crates/core/src/leader/workers/eviction.rs",
             old: "!file.is_durable() && !self.graph.is_recomputable(id.stage)",
             new: "false",
         }],

@@ -1,53 +1,28 @@
-//! The leader's state and its event loop. Each submodule adds one topic to [`Core`].
+//! The leader's state and its event loop. Each file below adds one topic to [`Core`].
 //!
 //! An event changes what is known and notes what must be looked at again. The looking happens in
 //! [`Core::take_batch`], from work lists, so no decision recurses and each is made once for a
 //! whole batch of events.
 
-mod activity;
-mod buckets;
-mod budget;
-mod checkpointer;
-mod clearance;
+mod access;
+mod checkpoints;
+mod clients;
 mod collector;
-mod commit;
-mod copies;
-mod dispatch;
-mod drain;
-mod endings;
-mod eviction;
-mod explain;
-mod file_set;
-mod head_starts;
-mod inventory;
 mod jobs;
-mod lanes;
-mod link;
-mod listing;
-mod namespace;
 mod outgoing;
-mod placement;
-mod plan;
-mod racks;
-mod reads;
-mod recipes;
-mod records;
-mod recovery;
-mod requests;
-mod results;
-mod runs;
-mod scoped;
-mod scoped_jobs;
-mod scoped_listing;
-mod sessions;
-mod status;
-mod storage;
-mod tokens;
-mod upload_pace;
-mod uploads;
+mod tasks;
+mod views;
+mod workers;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
+use self::{
+    checkpoints::{checkpointer, link, upload_pace},
+    clients::{namespace, requests},
+    jobs::{life, recipes},
+    tasks::{placement, runs},
+    workers::{inventory, sessions},
+};
 use crate::{
     Action, Batch, ClusterId, Command, Epoch, Event, Fact, FileId, JobId, Moment, RequestId,
     SessionId, Settings, StageId, Store, TaskId, Totals, WallTime, Write,
@@ -78,7 +53,7 @@ pub struct Core {
     catalog: Catalog,
     graph: Graph,
     recipes: recipes::Recipes,
-    jobs: jobs::Jobs,
+    jobs: life::Jobs,
     runs: runs::Runs,
     workers: sessions::Workers,
     inventories: inventory::Inventories,
