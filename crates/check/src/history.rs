@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use regrow_core::{Content, Error, FileId, JobState};
+use regrow_core::{Content, Error, FileId, JobState, Precondition, TokenId};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,19 @@ pub enum Promise {
     NoCrash,
     Refusal,
     Quarantine,
+    Tokens,
+}
+
+/// The interface that a call goes through.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Via {
+    /// The Rust client.
+    #[default]
+    Native,
+    /// boto3 and a gateway.
+    S3,
+    /// The `regrow` package, and its filesystem for fsspec.
+    Python,
 }
 
 /// A broken promise.
@@ -76,16 +89,58 @@ impl Promise {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields are the client API's")]
 pub enum Call {
-    Put { path: String, blob: Blob },
-    Remove { path: String },
-    RemovePrefix { prefix: String },
-    Stat { path: String },
-    List { prefix: String },
-    ListPage { prefix: String, after: Option<String> },
-    Open { path: String },
-    Read { path: String, opened: Content, range: Range<u64>, is_remote: bool },
+    Put {
+        path: String,
+        blob: Blob,
+    },
+    /// A write to a bucket that allows overwrites.
+    Replace {
+        path: String,
+        blob: Blob,
+        only_if: Precondition,
+    },
+    /// A write that is abandoned, or whose checksum is wrong.
+    Spoil {
+        path: String,
+        blob: Blob,
+    },
+    Remove {
+        path: String,
+    },
+    RemovePrefix {
+        prefix: String,
+    },
+    Stat {
+        path: String,
+    },
+    List {
+        prefix: String,
+    },
+    ListPage {
+        prefix: String,
+        after: Option<String>,
+    },
+    Open {
+        path: String,
+    },
+    Read {
+        path: String,
+        opened: Content,
+        range: Range<u64>,
+        is_remote: bool,
+    },
     Submit(Box<Plan>),
-    Watch { folder: String },
+    Watch {
+        folder: String,
+    },
+    Revoke {
+        token: TokenId,
+    },
+    /// A read, under that token, of a file that is never removed.
+    Probe {
+        token: TokenId,
+        is_in_scope: bool,
+    },
 }
 
 impl Call {
@@ -93,6 +148,8 @@ impl Call {
     pub fn subject(&self) -> &str {
         match self {
             Self::Put { path, .. }
+            | Self::Replace { path, .. }
+            | Self::Spoil { path, .. }
             | Self::Remove { path }
             | Self::Stat { path }
             | Self::Open { path }
@@ -102,6 +159,7 @@ impl Call {
             | Self::ListPage { prefix, .. } => prefix,
             Self::Submit(plan) => &plan.folder,
             Self::Watch { folder } => folder,
+            Self::Revoke { .. } | Self::Probe { .. } => "",
         }
     }
 
@@ -117,11 +175,26 @@ impl Call {
 #[expect(missing_docs, reason = "the fields are the client API's")]
 pub enum Answer {
     Done,
+    /// The path is not there now. S3 does not say whether it was.
+    Gone,
+    /// A file, from an interface that gives no id.
+    Described(Content),
     Removed(u64),
-    File { id: FileId, content: Content, durable: bool, exposure_us: u64 },
-    Opened { id: FileId, content: Content },
+    File {
+        id: FileId,
+        content: Content,
+        durable: bool,
+        exposure_us: u64,
+    },
+    Opened {
+        id: FileId,
+        content: Content,
+    },
     Entries(Vec<(String, u64)>),
-    Page { entries: Vec<(String, u64)>, next: Option<String> },
+    Page {
+        entries: Vec<(String, u64)>,
+        next: Option<String>,
+    },
     Bytes(Content),
     Job(JobState),
     Error(Error),
@@ -132,7 +205,13 @@ pub enum Answer {
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Line {
     /// A call is about to be sent. Its `number` is unique in the file.
-    Sent { number: u64, at: Time, call: Call },
+    Sent {
+        number: u64,
+        at: Time,
+        call: Call,
+        #[serde(default)]
+        via: Via,
+    },
     /// That call has returned.
     Got { number: u64, at: Time, answer: Answer },
     /// A fault begins.
@@ -180,8 +259,19 @@ impl Recorder {
         work: impl Future<Output = Result<T, Error>>,
         describe: impl FnOnce(&T) -> Answer,
     ) -> Result<T, Error> {
+        self.record_via(Via::Native, call, work, describe).await
+    }
+
+    /// As [`Self::record`], for any interface.
+    pub async fn record_via<T>(
+        &self,
+        via: Via,
+        call: Call,
+        work: impl Future<Output = Result<T, Error>>,
+        describe: impl FnOnce(&T) -> Answer,
+    ) -> Result<T, Error> {
         let number = self.calls.fetch_add(1, Ordering::Relaxed);
-        self.write(&Line::Sent { number, at: now(), call });
+        self.write(&Line::Sent { number, at: now(), call, via });
         let outcome = work.await;
         let at = now();
         let answer = outcome.as_ref().map_or_else(|error| Answer::Error(error.clone()), describe);
@@ -195,6 +285,8 @@ impl Recorder {
 pub struct Operation {
     /// What was sent.
     pub call: Call,
+    /// Through what.
+    pub via: Via,
     /// When.
     pub sent: Time,
     /// What came back, if the client lived to see it.
@@ -232,10 +324,10 @@ impl History {
         // A client that was killed may have left half a line at the end.
         while reader.read_line(&mut text)? > 0 && text.ends_with('\n') {
             match serde_json::from_str(&text)? {
-                Line::Sent { number, at, call } => {
+                Line::Sent { number, at, call, via } => {
                     open.insert(
                         number,
-                        Operation { call, sent: at, answer: None, returned: NEVER },
+                        Operation { call, via, sent: at, answer: None, returned: NEVER },
                     );
                 }
                 Line::Got { number, at, answer } => {

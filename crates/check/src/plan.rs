@@ -141,6 +141,15 @@ impl Plan {
         Self { folder, source, inputs, stages }
     }
 
+    /// Makes it a job that Python's tasks can do: short, with small files, and never wild.
+    pub fn lighten(&mut self) {
+        self.stages.truncate(4);
+        for stage in &mut self.stages {
+            (stage.size_max, stage.is_wild) = (stage.size_max.min(16 << 10), false);
+        }
+        self.stages.last_mut().into_iter().for_each(|last| last.is_named = true);
+    }
+
     /// The folder of a stage's outputs.
     pub fn folder_of(&self, stage: usize) -> String {
         format!("{}/{stage:02}", self.folder)

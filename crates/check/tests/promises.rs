@@ -17,7 +17,13 @@ fn two_minutes_of_faults_under_load_break_no_promise() {
     let figures = check("faults --duration 2m --seed 1 --workers 3 --clients 3");
     assert_eq!(figures["violations"], 0);
     // A run in which nothing happened would break no promise either.
-    for name in ["faults", "operations", "reads", "jobs", "tasks_audited", "tasks_held"] {
+    let native = ["faults", "operations", "reads", "jobs", "tasks_audited", "tasks_held"];
+    for name in native.into_iter().chain([
+        "operations_s3",
+        "operations_python",
+        "overwrites",
+        "token_probes",
+    ]) {
         assert!(figures[name].as_u64().unwrap() > 0, "there were no {name}");
     }
 }

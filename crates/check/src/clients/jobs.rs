@@ -6,9 +6,10 @@ use parking_lot::Mutex;
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom};
 use regrow_core::{JobId, JobState, Recipe};
 
-use super::{Load, Recorded, names::draw_blob, pause, recorded::Reading};
+use super::{Load, Recorded, names::draw_blob, overwrites, pause, recorded::Reading};
 use crate::{
     blob::Blob,
+    history::Via,
     plan::{Output, Plan},
 };
 
@@ -55,12 +56,17 @@ pub(super) async fn submit(
         pause(&mut random).await;
         let folder = format!("/{}/jobs/{:016x}", load.bucket, random.random::<u64>());
         let handed = previous.as_ref().filter(|_| random.random()).and_then(results);
+        let is_overwritten = handed.is_none() && load.via != Via::Native && random.random();
         let source = match handed {
             Some(results) => Some(results),
+            None if is_overwritten => overwrites::upload_inputs(load, client, &mut random).await,
             None => upload_inputs(client, &folder, &mut random).await,
         };
         let Some((source, inputs)) = source else { continue };
-        let plan = Plan::draw(&mut random, folder, source, inputs);
+        let mut plan = Plan::draw(&mut random, folder, source, inputs);
+        if load.via == Via::Python {
+            plan.lighten();
+        }
         let submitted = client.submit(&plan, recipe).await;
         // Only now may the job before be deleted. If the outcome is unknown it never may: the
         // request could still arrive.
@@ -68,7 +74,9 @@ pub(super) async fn submit(
             previous = None;
             continue;
         };
-        if random.random() {
+        if is_overwritten {
+            overwrites::overwrite_inputs(client, &plan).await;
+        } else if random.random() {
             let _recorded = client.remove_prefix(&format!("{}/in/", plan.folder)).await;
         }
         if let Some(folder) = previous.take().and_then(|previous| shelf.add(&previous))
@@ -77,7 +85,7 @@ pub(super) async fn submit(
             let prefix = format!("{folder}/");
             while client.remove_prefix(&prefix).await.is_err_and(|error| error.is_retryable()) {}
         }
-        previous = follow(client, &plan, job.id, &mut random).await.then_some(plan);
+        previous = follow(client, &plan, job, &mut random).await.then_some(plan);
     }
 }
 
@@ -129,7 +137,7 @@ async fn follow(client: &Recorded, plan: &Plan, job: JobId, random: &mut SmallRn
 
 pub(super) async fn look_at(client: &Recorded, output: &Output, random: &mut SmallRng) {
     let reading = match output.blob {
-        Some(blob) => Reading::draw(random, blob.size),
+        Some(blob) => Reading { size_min: blob.size, ..Reading::draw(random, blob.size) },
         // A part of a wild file could not be told from any other bytes.
         None => Reading::whole(random.random()),
     };

@@ -9,7 +9,7 @@ use super::{Load, Recorded, pause, recorded::Reading};
 use crate::{blob::Blob, history, verify::PATHS_PER_FOLDER};
 
 pub(super) const LANES: u64 = 4;
-const FOLDER_LIFE_US: i64 = 5_000_000;
+pub(super) const FOLDER_LIFE_US: i64 = 5_000_000;
 
 pub(super) async fn churn(load: &Load, client: &Recorded, lane: u64, mut random: SmallRng) {
     loop {
@@ -26,10 +26,13 @@ pub(super) async fn churn(load: &Load, client: &Recorded, lane: u64, mut random:
             }
             choice if choice < puts => {
                 let size_max = if random.random_ratio(1, 30) { 600 << 10 } else { 8 << 10 };
-                client.put(&path, draw_blob(&mut random, size_max), random.random()).await.map(drop)
+                client.put(&path, draw_blob(&mut random, size_max), random.random()).await
             }
             10..16 => client.remove(&path).await,
             16 => client.remove_prefix(&folder).await.map(drop),
+            17 if client.bridge().is_some() => {
+                client.spoil(&path, draw_blob(&mut random, 8 << 10)).await
+            }
             17..45 => client.read(&path, Reading::draw(&mut random, 8 << 10)).await.map(drop),
             45..65 => client.list(&folder).await.map(drop),
             _ => client.stat(&path).await.map(drop),

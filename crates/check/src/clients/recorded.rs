@@ -5,22 +5,24 @@ use std::{ops::Range, time::Duration};
 use rand::Rng;
 use regrow_client::{Client, Result};
 use regrow_core::{
-    ByteCount, Content, Entry, FileInfo, FilePath, JobId, JobInfo, Page, Recipe, Request,
-    RequestToken, Response,
+    ByteCount, Content, Entry, FileInfo, FilePath, JobId, JobInfo, Page, Precondition, Recipe,
+    Request, RequestToken, Response,
 };
 use tokio::{io::AsyncWriteExt, time::sleep};
 
+use super::{bridge::Bridge, bridged::Bridged};
 use crate::{
     blob::{Blob, content_of},
-    history::{Answer, Call, Recorder},
+    history::{Answer, Call, Recorder, Via},
     plan::Plan,
 };
 
-/// A client that records.
+/// A client that records. If it has a bridge, most calls that can go through that do.
 pub struct Recorded {
     local: Client,
     remote: Client,
     recorder: Recorder,
+    bridge: Option<Bridge>,
 }
 
 /// How to read a file.
@@ -28,11 +30,13 @@ pub struct Recorded {
 pub(super) struct Reading {
     pub(super) range: Range<u64>,
     pub(super) is_remote: bool,
+    /// The file is known to be at least this long.
+    pub(super) size_min: u64,
 }
 
 impl Reading {
     pub(super) fn whole(is_remote: bool) -> Self {
-        Self { range: 0..u64::MAX, is_remote }
+        Self { range: 0..u64::MAX, is_remote, size_min: Blob::SIZE_MIN }
     }
 
     /// Some ranges are empty, and some reach past the end of a file of about `size`.
@@ -40,14 +44,34 @@ impl Reading {
         let (start, is_remote) = (random.random_range(0..=size), random.random());
         match random.random() {
             true => Self::whole(is_remote),
-            false => Self { range: start..start + random.random_range(0..=size / 2), is_remote },
+            false => Self {
+                range: start..start + random.random_range(0..=size / 2),
+                ..Self::whole(is_remote)
+            },
         }
     }
 }
 
 impl Recorded {
     pub(super) fn new(client: Client, recorder: Recorder) -> Self {
-        Self { remote: client.clone().remote(), local: client, recorder }
+        Self { remote: client.clone().remote(), local: client, recorder, bridge: None }
+    }
+
+    /// The same record, for `client` and `bridge`.
+    pub(super) fn bridged(self, client: Client, bridge: Bridge) -> Self {
+        Self { bridge: Some(bridge), ..Self::new(client, self.recorder) }
+    }
+
+    pub(super) fn bridge(&self) -> Option<&Bridge> {
+        self.bridge.as_ref()
+    }
+
+    fn always_bridged(&self) -> Option<Bridged<'_>> {
+        self.bridge().map(|bridge| Bridged { bridge, recorder: &self.recorder })
+    }
+
+    fn mostly_bridged(&self) -> Option<Bridged<'_>> {
+        self.always_bridged().filter(|_| rand::random_ratio(7, 8))
     }
 
     /// The client itself.
@@ -60,9 +84,52 @@ impl Recorded {
         &self.recorder
     }
 
-    pub(super) async fn put(&self, path: &str, blob: Blob, is_remote: bool) -> Result<FileInfo> {
+    pub(super) async fn put(&self, path: &str, blob: Blob, is_remote: bool) -> Result<()> {
+        let call = Call::Put { path: path.to_owned(), blob };
+        if let Some(bridged) = self.mostly_bridged() {
+            return self.write_or_copy(bridged, call, blob).await;
+        }
         let work = async { self.client(is_remote).put_bytes(&blob.bytes(), &parse(path)).await };
-        self.recorder.record(Call::Put { path: path.to_owned(), blob }, work, describe_file).await
+        self.recorder.record(call, work, describe_file).await.map(drop)
+    }
+
+    pub(super) async fn replace(
+        &self,
+        path: &str,
+        blob: Blob,
+        only_if: Precondition,
+    ) -> Result<()> {
+        let call = Call::Replace { path: path.to_owned(), blob, only_if };
+        let is_able =
+            |it: &Bridged| it.bridge.via == Via::S3 || !matches!(only_if, Precondition::Matches(_));
+        if let Some(bridged) = self.mostly_bridged().filter(is_able) {
+            return self.write_or_copy(bridged, call, blob).await;
+        }
+        let work = async { self.local.put_bytes_if(&blob.bytes(), &parse(path), only_if).await };
+        self.recorder.record(call, work, describe_file).await.map(drop)
+    }
+
+    /// A copy has a source of its own, so that no two writes to a folder have the same bytes.
+    async fn write_or_copy(&self, bridged: Bridged<'_>, call: Call, blob: Blob) -> Result<()> {
+        if bridged.bridge.via != Via::S3 || rand::random_ratio(4, 5) {
+            return bridged.write(call, None).await;
+        }
+        let bucket = call.subject().split('/').nth(1).unwrap_or_default();
+        let folder = format!("/{bucket}/jobs/{:016x}/", rand::random::<u64>());
+        let source = format!("{folder}source");
+        bridged.write(Call::Put { path: source.clone(), blob }, None).await?;
+        // If the outcome is unknown the source stays, since the copy could still be reading it.
+        let copied = bridged.write(call, Some(&source)).await;
+        if !copied.as_ref().is_err_and(|error| error.is_retryable()) {
+            let _recorded = self.remove_prefix(&folder).await;
+        }
+        copied
+    }
+
+    /// Begins a write that must leave nothing. Without a bridge it does nothing.
+    pub(super) async fn spoil(&self, path: &str, blob: Blob) -> Result<()> {
+        let Some(bridged) = self.always_bridged() else { return Ok(()) };
+        bridged.spoil(path, blob).await
     }
 
     /// Takes about a second over it.
@@ -84,6 +151,9 @@ impl Recorded {
     }
 
     pub(super) async fn remove(&self, path: &str) -> Result<()> {
+        if let Some(bridged) = self.mostly_bridged() {
+            return bridged.remove(path).await;
+        }
         let call = Call::Remove { path: path.to_owned() };
         self.recorder.record(call, self.local.remove(&parse(path)), |()| Answer::Done).await
     }
@@ -94,13 +164,19 @@ impl Recorded {
         self.recorder.record(call, work, |&count| Answer::Removed(count)).await
     }
 
-    pub(super) async fn stat(&self, path: &str) -> Result<FileInfo> {
+    pub(super) async fn stat(&self, path: &str) -> Result<Content> {
+        if let Some(bridged) = self.mostly_bridged() {
+            return bridged.stat(path).await;
+        }
         let call = Call::Stat { path: path.to_owned() };
-        self.recorder.record(call, self.local.stat(&parse(path)), describe_file).await
+        Ok(self.recorder.record(call, self.local.stat(&parse(path)), describe_file).await?.content)
     }
 
     /// One page, which every folder but a large job's fits in.
     pub(super) async fn list(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
+        if let Some(bridged) = self.mostly_bridged() {
+            return bridged.list(prefix).await;
+        }
         let work = async {
             let page = self.local.list_page(prefix, None, Request::PAGE_ITEMS_MAX).await?;
             Ok(describe_entries(&page))
@@ -129,7 +205,10 @@ impl Recorded {
     }
 
     pub(super) async fn read(&self, path: &str, reading: Reading) -> Result<Content> {
-        let Reading { range, is_remote } = reading;
+        if let Some(bridged) = self.mostly_bridged() {
+            return bridged.read(path, reading).await;
+        }
+        let Reading { range, is_remote, .. } = reading;
         let (call, target) = (Call::Open { path: path.to_owned() }, parse(path));
         let describe =
             |file: &regrow_client::File| Answer::Opened { id: file.id(), content: file.content() };
@@ -141,9 +220,13 @@ impl Recorded {
         self.recorder.record(call, work, |&got| Answer::Bytes(got)).await
     }
 
-    pub(super) async fn submit(&self, plan: &Plan, recipe: &Recipe) -> Result<JobInfo> {
+    pub(super) async fn submit(&self, plan: &Plan, recipe: &Recipe) -> Result<JobId> {
+        if let Some(bridged) = self.always_bridged().filter(|it| it.bridge.via == Via::Python) {
+            return bridged.submit(plan).await;
+        }
         let work = self.local.submit(plan.spec(recipe));
-        self.recorder.record(Call::Submit(Box::new(plan.clone())), work, describe_job).await
+        let call = Call::Submit(Box::new(plan.clone()));
+        Ok(self.recorder.record(call, work, describe_job).await?.id)
     }
 
     /// However often this is called with one `token`, the job must start once.

@@ -21,7 +21,12 @@ const FOLDERS_AT_ONCE: usize = 8;
 pub async fn settle(place: &Place, name: &str) -> Result<bool> {
     let history = History::read(&place.history)?;
     let writes = history.operations.iter().map(|operation| &operation.call);
-    let writes = writes.filter(|call| matches!(call, Call::Put { .. } | Call::Submit(_)));
+    let writes = writes.filter(|call| {
+        matches!(
+            call,
+            Call::Put { .. } | Call::Replace { .. } | Call::Spoil { .. } | Call::Submit(_)
+        )
+    });
     let folders: BTreeSet<&str> = writes.map(Call::folder).collect();
     let client = place.client(name)?;
     let deadline = Instant::now() + RECOVERY_LIMIT;

@@ -90,7 +90,7 @@ impl Drills<'_> {
         let regrow_core::Response::Located(located) = patiently(open).await? else {
             anyhow::bail!("{path} cannot be located");
         };
-        let nodes = self.testbed.hosts.iter().filter(|host| host.role != Role::Client);
+        let nodes = self.testbed.hosts.iter().filter(|host| host.role.is_node());
         let attack = |(host, number): (&Host, u64)| {
             let random = SmallRng::seed_from_u64(seed ^ number << 32);
             fuzz::attack_port(host.address(), &token, &located.source, random)

@@ -96,7 +96,7 @@ async fn resolve(testbed: &Testbed, kind: Kind) -> Vec<&Host> {
     };
     // A client that dies leaves its files for good, so only the one that keeps few is killed.
     if matches!(kind, Kind::Kill(_) | Kind::Restart(_)) {
-        hosts.retain(|host| host.role != Role::Client);
+        hosts.retain(|host| host.role.is_node());
     }
     hosts
 }

@@ -38,9 +38,12 @@ pub struct Run {
     /// How many workers
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(3..=100))]
     workers: u8,
-    /// How many client processes
+    /// How many native client processes. One for S3 and one for Python are added
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(2..=16))]
     clients: u8,
+    /// Put every port inside TLS
+    #[arg(long)]
+    tls: bool,
     /// The store to check [default: the regrow beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,
@@ -84,11 +87,16 @@ impl Run {
         let beside = std::env::current_exe()?.with_file_name("regrow");
         let binary = std::path::absolute(self.binary.as_ref().unwrap_or(&beside))?;
         let testbed =
-            Testbed::start(&binary, dir, self.workers.into(), self.clients.into()).await?;
+            Testbed::start(&binary, dir, self.workers.into(), self.clients.into(), self.tls)
+                .await?;
         let memory = MemoryWatch::start(&testbed.role(Role::Worker));
         let drills_inconclusive = drills::run(&testbed, seed).await?;
         start_clients(&testbed, seed)?;
-        let is_alive = self.break_things(&testbed, seed).await?;
+        let (is_alive, ()) = tokio::try_join!(
+            self.break_things(&testbed, seed),
+            self.break_gateway(&testbed, seed)
+        )?;
+        Host::kill(&testbed.role(Role::Bridged))?;
         Host::kill(&testbed.role(Role::Client))?;
         let calm_since = Instant::now();
         let is_alive = is_alive && settle(&testbed.place, "settle").await?;
@@ -121,6 +129,17 @@ impl Run {
         })
     }
 
+    async fn break_gateway(&self, testbed: &Testbed, seed: u64) -> Result<()> {
+        let (started, faults) =
+            (Instant::now(), schedule::of_gateway(SmallRng::seed_from_u64(!seed)));
+        for fault in
+            faults.take_while(|it| started.elapsed() + it.delay + it.duration < self.duration)
+        {
+            inject::inject(testbed, fault).await?;
+        }
+        Ok(())
+    }
+
     /// Says whether the nodes came back each time that they had to.
     async fn break_things(&self, testbed: &Testbed, seed: u64) -> Result<bool> {
         let (started, mut reports, mut count) = (Instant::now(), 1, 0);
@@ -151,7 +170,13 @@ impl Run {
 fn start_clients(testbed: &Testbed, seed: u64) -> Result<()> {
     let clients = testbed.role(Role::Client);
     let count = clients.len() as u64;
-    for (index, client) in (0..).zip(clients) {
+    let native =
+        (0..).zip(clients).map(|(index, it)| (index, it, (index == 0).then_some("--doomed")));
+    // Their numbers are beyond all that the doomed client's lives will reach.
+    let bridged = (1 << 32..).zip(testbed.role(Role::Bridged)).zip(["--via=s3", "--via=python"]);
+    for (index, client, flag) in
+        native.chain(bridged.map(|((index, it), via)| (index, it, Some(via))))
+    {
         let place = testbed.place.clone();
         client.assign(&std::env::current_exe()?, move |life| {
             let arguments = [
@@ -162,7 +187,7 @@ fn start_clients(testbed: &Testbed, seed: u64) -> Result<()> {
                 format!("--seed={seed}"),
                 "--duration=1year".to_owned(),
             ];
-            arguments.into_iter().chain((index == 0).then(|| "--doomed".to_owned())).collect()
+            arguments.into_iter().chain(flag.map(str::to_owned)).collect()
         })?;
     }
     Ok(())

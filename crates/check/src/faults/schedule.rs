@@ -139,6 +139,27 @@ pub(super) fn rounds(mut random: SmallRng) -> impl Iterator<Item = Round> {
     }))
 }
 
+/// The gateway's own faults, without end. They go on beside the rounds, so those lose no time to them.
+pub(super) fn of_gateway(mut random: SmallRng) -> impl Iterator<Item = Fault> {
+    let target = Target::All(Role::Gateway);
+    let lose = |direction, percent| Kind::Lose { target, direction, percent };
+    let kinds = [
+        Kind::Restart(target),
+        Kind::Pause(target),
+        lose(Direction::Both, 100),
+        Kind::Kill(target),
+        lose(Direction::Inward, 100),
+        Kind::EmptyDisk(target),
+        lose(Direction::Outward, 100),
+        lose(Direction::Both, 20),
+    ];
+    kinds.into_iter().cycle().map(move |kind| Fault {
+        kind,
+        delay: Duration::from_millis(random.random_range(3000..12_000)),
+        duration: Duration::from_millis(random.random_range(300..5000)),
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use rand::SeedableRng;

@@ -90,4 +90,31 @@ pub(super) const BUGS: &[Bug] = &[
             new: "false",
         }],
     },
+    Bug {
+        name: "answer-a-get-with-a-short-success",
+        breaks: &[Promise::ExactBytes],
+        edits: &[Edit {
+            file: "crates/gateway/src/read.rs",
+            old: "range.check(size)).transpose()?",
+            new: "range.check(size)).transpose()?.map(|it| it.start..it.end.min(it.start + 1000))",
+        }],
+    },
+    Bug {
+        name: "ignore-if-match",
+        breaks: &[Promise::Linearizable],
+        edits: &[Edit {
+            file: "crates/gateway/src/write.rs",
+            old: "Precondition::Matches(names::digest_in(&etag).unwrap_or(Digest([0; 16])))",
+            new: "Precondition::Present",
+        }],
+    },
+    Bug {
+        name: "accept-a-revoked-token",
+        breaks: &[Promise::Tokens],
+        edits: &[Edit {
+            file: "crates/core/src/leader/access/tokens.rs",
+            old: "TokenState::Revoked => \"has been revoked\",",
+            new: "TokenState::Revoked => return Ok(token),",
+        }],
+    },
 ];

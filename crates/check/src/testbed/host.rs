@@ -35,15 +35,25 @@ pub enum Role {
     Durable,
     Worker,
     Client,
+    Gateway,
+    /// A client that goes through S3 or Python.
+    Bridged,
 }
 
 impl Role {
+    /// Whether it is part of the store.
+    pub fn is_node(self) -> bool {
+        !matches!(self, Self::Client | Self::Bridged)
+    }
+
     pub(super) fn name(self) -> &'static str {
         match self {
             Self::Coordinator => "coordinator",
             Self::Durable => "durable",
             Self::Worker => "worker",
             Self::Client => "client",
+            Self::Gateway => "gateway",
+            Self::Bridged => "bridged",
         }
     }
 }

@@ -65,7 +65,7 @@ pub fn enter_namespaces() -> Result<()> {
 /// The cluster and its clients. Use it on the main thread: its processes end with the thread that
 /// started them.
 pub struct Testbed {
-    /// The coordinators, the durable service, the workers and the clients, in that order.
+    /// The coordinators, the durable service, the workers, the native clients, the gateway and the other clients, in that order.
     pub hosts: Vec<Host>,
     /// What joins them.
     pub network: Network,
@@ -80,7 +80,13 @@ pub struct Testbed {
 
 impl Testbed {
     /// Starts a cluster of `binary` in `dir`, and returns once it serves. No client runs yet.
-    pub async fn start(binary: &Path, dir: &Path, workers: usize, clients: usize) -> Result<Self> {
+    pub async fn start(
+        binary: &Path,
+        dir: &Path,
+        workers: usize,
+        clients: usize,
+        has_tls: bool,
+    ) -> Result<Self> {
         let place = Place { config: dir.join(Config::FILE_NAME), history: dir.join("history") };
         let recorder = Arc::new(Recorder::create(&place.history, "faults")?);
         recorder.write(&Line::Settings(settings()));
@@ -90,6 +96,8 @@ impl Testbed {
             (Role::Durable, 1),
             (Role::Worker, workers),
             (Role::Client, clients),
+            (Role::Gateway, 1),
+            (Role::Bridged, 2),
         ];
         let mut hosts = Vec::new();
         for (role, count) in counts {
@@ -102,15 +110,15 @@ impl Testbed {
         let config = Config {
             coordinators,
             token_file: dir.join("token"),
-            tls: None,
-            s3_endpoint: None,
+            tls: has_tls.then(|| certify(binary, dir, &hosts)).transpose()?,
+            s3_endpoint: of_role(Role::Gateway).next().map(|host| url(host, has_tls)),
             cluster_dir: None,
         };
         Token::generate().write(&config.token_file)?;
         config.write(&place.config)?;
         let client = Client::from_config(&config)?;
         let testbed = Self { hosts, network, place, client, recorder, dir: dir.to_owned() };
-        for host in testbed.hosts.iter().filter(|host| host.role != Role::Client) {
+        for host in testbed.hosts.iter().filter(|host| host.role.is_node()) {
             let file = dir.join(format!("{}.toml", host.name));
             fs::write(&file, testbed.node_config(host, &config).to_string())?;
             let arguments =
@@ -172,7 +180,7 @@ impl Testbed {
         let (coordinators, advertise) = (clients.coordinators.clone(), host.address());
         let (memory, rate) = (MEMORY.to_string(), settings().durable_rate.to_string());
         let slots = if host.number.is_multiple_of(2) { 1 } else { 3 };
-        let endpoint = self.hosts[RACKS].address();
+        let endpoint = url(&self.hosts[RACKS], clients.tls.is_some());
         let mut config =
             toml::toml! { name = name listen = listen dir = dir token_file = token_file };
         config.extend(match host.role {
@@ -188,10 +196,23 @@ impl Testbed {
                 trace_file = trace
                 durable = { endpoint = endpoint }
             },
-            Role::Durable | Role::Client => toml::toml! { rate = rate },
+            Role::Gateway => toml::toml! { coordinators = coordinators patience = "4s" },
+            Role::Durable | Role::Client | Role::Bridged => toml::toml! { rate = rate },
         });
+        config.extend(clients.tls.as_deref().map(|folder| ("tls".to_owned(), text(folder))));
         config
     }
+}
+
+fn url(host: &Host, has_tls: bool) -> String {
+    format!("{}://{}", if has_tls { "https" } else { "http" }, host.address())
+}
+
+/// Makes one certificate for all the hosts, and gives its folder.
+fn certify(binary: &Path, dir: &Path, hosts: &[Host]) -> Result<PathBuf> {
+    let names: Vec<String> = hosts.iter().map(|host| host.port.address.to_string()).collect();
+    run(Command::new(binary).arg("certificates").arg(dir.join("pki")).arg(names.join(",")))?;
+    Ok(dir.join("pki").join(&names[0]))
 }
 
 /// Runs a tool to its end.

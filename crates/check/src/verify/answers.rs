@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use regrow_core::{ErrorKind, JobState, Settings};
+use regrow_core::{ErrorKind, JobState, Precondition, Settings};
 
 use crate::history::{Answer, Call, Operation, Promise, Violation};
 
@@ -30,19 +30,30 @@ fn broken_by(call: &Call, answer: &Answer, settings: &Settings) -> Option<Promis
     match (call, answer) {
         (_, Answer::Error(error)) => {
             // Whether such an answer was true is for the checks of the namespace to say.
-            let expected = match call {
-                Call::Put { .. } => Some(ErrorKind::Exists),
-                Call::Remove { .. } | Call::Stat { .. } | Call::Open { .. } | Call::Read { .. } => {
-                    Some(ErrorKind::NotFound)
+            let expected: &[ErrorKind] = match call {
+                Call::Put { .. } | Call::Replace { only_if: Precondition::Absent, .. } => {
+                    &[ErrorKind::Exists]
                 }
-                _ => None,
+                Call::Replace { only_if: Precondition::Matches(_), .. } => {
+                    &[ErrorKind::Exists, ErrorKind::NotFound]
+                }
+                Call::Spoil { .. } => &[ErrorKind::Invalid, ErrorKind::Exists],
+                Call::Probe { .. } => &[ErrorKind::Unauthorized],
+                Call::Remove { .. } | Call::Stat { .. } | Call::Open { .. } | Call::Read { .. } => {
+                    &[ErrorKind::NotFound]
+                }
+                _ => &[],
             };
-            (expected != Some(error.kind)).then_some(Promise::RetryableErrors)
+            (!expected.contains(&error.kind)).then_some(Promise::RetryableErrors)
         }
-        (Call::Put { .. }, Answer::File { durable: false, .. }) => Some(Promise::DurableWhenSaved),
-        (Call::Put { blob, .. }, Answer::File { content, .. }) => {
-            (*content != blob.content()).then_some(Promise::ExactBytes)
+        (Call::Spoil { .. }, _) => Some(Promise::ExactBytes),
+        (Call::Put { .. } | Call::Replace { .. }, Answer::File { durable: false, .. }) => {
+            Some(Promise::DurableWhenSaved)
         }
+        (
+            Call::Put { blob, .. } | Call::Replace { blob, .. },
+            Answer::File { content, .. } | Answer::Described(content),
+        ) => (*content != blob.content()).then_some(Promise::ExactBytes),
         (_, Answer::File { exposure_us, .. }) => {
             (u128::from(*exposure_us) > settings.budget.as_micros()).then_some(Promise::Budget)
         }

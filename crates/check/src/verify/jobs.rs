@@ -116,7 +116,7 @@ fn sightings<'a>(operation: &Operation, files: &'a Files) -> Vec<(&'a File, bool
     let subject = operation.call.subject();
     let just = |is_there| Vec::from_iter(files.get(subject).map(|file| (file, is_there)));
     match &operation.answer {
-        Some(Answer::File { .. } | Answer::Opened { .. }) => just(true),
+        Some(Answer::File { .. } | Answer::Opened { .. } | Answer::Described(_)) => just(true),
         Some(Answer::Error(error)) if error.kind == ErrorKind::NotFound => just(false),
         Some(Answer::Entries(entries) | Answer::Page { entries, .. }) => {
             let listed: HashSet<&String> = entries.iter().map(|entry| &entry.0).collect();
@@ -178,7 +178,13 @@ fn check_bytes(operation: &Operation, files: &mut Files) -> Option<Promise> {
         (_, Answer::File { durable: false, .. }, _) if !file.has_lineage => {
             return Some(Promise::DurableWhenSaved);
         }
-        (_, Answer::File { content, .. } | Answer::Opened { content, .. }, blob) => {
+        (
+            _,
+            Answer::File { content, .. }
+            | Answer::Opened { content, .. }
+            | Answer::Described(content),
+            blob,
+        ) => {
             content == file.content.get_or_insert_with(|| blob.map_or(*content, |it| it.content()))
         }
         (Call::Read { range, .. }, Answer::Bytes(got), Some(blob)) => {

@@ -6,6 +6,7 @@ mod jobs;
 mod names;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -17,7 +18,7 @@ use regrow_core::{JobState, Settings};
 use serde::Serialize;
 
 pub use self::names::PATHS_PER_FOLDER;
-use crate::history::{Answer, Call, History, Line, Operation, Promise, Violation};
+use crate::history::{Answer, Call, History, Line, Operation, Promise, Via, Violation};
 
 const SHOWN_PER_PROMISE: usize = 5;
 
@@ -30,6 +31,16 @@ pub struct Verdict {
     pub operations: usize,
     /// Calls that got a retryable error, or whose client died.
     pub operations_unanswered: usize,
+    /// Of the operations, those through S3.
+    pub operations_s3: usize,
+    /// Those through Python.
+    pub operations_python: usize,
+    /// Writes to the bucket that allows overwrites, accepted or refused.
+    pub overwrites: usize,
+    /// Reads that were tried under a token, to see whether it is refused.
+    pub token_probes: usize,
+    /// Jobs of Python recipes that were seen to succeed.
+    pub jobs_python: usize,
     /// Reads whose bytes were checked.
     pub reads: usize,
     /// Jobs seen to succeed.
@@ -73,17 +84,22 @@ fn judge(history: &History, settings: &Settings) -> Verdict {
         verdict.violations.push(Promise::Recovers.broken(what));
     }
     verdict.violations.extend(answers::check(&history.operations, settings));
+    verdict.violations.extend(tokens::check(&history.operations));
     let mut folders: HashMap<&str, Vec<&Operation>> = HashMap::new();
     for operation in &history.operations {
         folders.entry(operation.call.folder()).or_default().push(operation);
         match (&operation.call, operation.definite_answer()) {
             (_, None) => verdict.operations_unanswered += 1,
             (Call::Read { .. }, Some(_)) => verdict.reads += 1,
-            (_, Some(_)) => verdict.operations += 1,
+            (_, Some(_)) => verdict.count(operation),
         }
     }
     for (folder, operations) in folders {
-        verdict.jobs += usize::from(operations.iter().any(|it| it.shows_success()));
+        let has_succeeded = operations.iter().any(|it| it.shows_success());
+        let is_of_python =
+            |it: &&Operation| it.via == Via::Python && matches!(it.call, Call::Submit(_));
+        verdict.jobs += usize::from(has_succeeded);
+        verdict.jobs_python += usize::from(has_succeeded && operations.iter().any(is_of_python));
         verdict.violations.extend(match folder.split('/').nth(2) {
             Some("names") => names::check(folder, &operations),
             _ => jobs::check(&operations),
@@ -93,6 +109,14 @@ fn judge(history: &History, settings: &Settings) -> Verdict {
 }
 
 impl Verdict {
+    fn count(&mut self, operation: &Operation) {
+        self.operations += 1;
+        self.operations_s3 += usize::from(operation.via == Via::S3);
+        self.operations_python += usize::from(operation.via == Via::Python);
+        self.overwrites += usize::from(matches!(operation.call, Call::Replace { .. }));
+        self.token_probes += usize::from(matches!(operation.call, Call::Probe { .. }));
+    }
+
     /// Prints the first violations of each promise.
     pub fn print_violations(&self) {
         let mut by_promise: BTreeMap<Promise, Vec<&str>> = BTreeMap::new();
@@ -124,6 +148,6 @@ impl Operation {
             Call::Submit(plan) => format!("Submit {}", plan.folder),
             call => format!("{call:?}"),
         };
-        format!("[{}..{}] {call} gave {:?}", self.sent, self.returned, self.answer)
+        format!("[{}..{}] {:?} {call} gave {:?}", self.sent, self.returned, self.via, self.answer)
     }
 }

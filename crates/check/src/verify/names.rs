@@ -4,7 +4,7 @@
 use std::{collections::HashMap, time::Duration};
 
 use porcupine_rs::{CheckResult, Model};
-use regrow_core::{Content, ErrorKind};
+use regrow_core::{Content, ErrorKind, Precondition};
 
 use crate::{
     blob::content_of,
@@ -21,6 +21,10 @@ type Files = [Option<Content>; PATHS_PER_FOLDER];
 enum Step {
     /// A write, and whether it was accepted, if that is known.
     Put(usize, Content, Option<bool>),
+    /// The same, where overwrites are allowed.
+    Replace(usize, Content, Precondition, Option<bool>),
+    /// A removal that does not say whether it found the path.
+    Erase(usize),
     /// A removal, and whether it found the path, if that is known.
     Remove(usize, Option<bool>),
     /// A removal of all paths, and how many it found, if that is known.
@@ -37,19 +41,44 @@ enum Step {
 #[derive(Clone)]
 struct Folder;
 
+/// For each path, whether its file is from an overwrite with no answer, and nothing has looked at it
+/// yet. Such a write may as well come after [`Step::End`] as be wiped out unseen, so the search is
+/// spared those orders.
+type Unseen = [bool; PATHS_PER_FOLDER];
+
 impl Model for Folder {
     /// `None` after [`Step::End`].
-    type State = Option<Files>;
+    type State = Option<(Files, Unseen)>;
     type Op = Step;
     type Metadata = ();
 
     fn init() -> Self::State {
-        Some(Files::default())
+        Some(Default::default())
     }
 
     fn step(state: &Self::State, step: &Step) -> (bool, Self::State) {
-        let Some(mut files) = *state else { return (true, None) };
+        let Some((mut files, mut unseen)) = *state else { return (true, None) };
+        match *step {
+            Step::Replace(path, _, Precondition::Always, _) | Step::Erase(path) if unseen[path] => {
+                return (false, None);
+            }
+            Step::Replace(path, .., accepted) => unseen[path] = accepted.is_none(),
+            Step::Put(path, ..)
+            | Step::Remove(path, _)
+            | Step::Saw(path, _)
+            | Step::Missed(path, _) => unseen[path] = false,
+            Step::Clear(_) | Step::Listed(_) => unseen = Unseen::default(),
+            Step::Erase(_) | Step::End => {}
+        }
         let is_possible = match *step {
+            Step::Replace(path, _, only_if, Some(false)) => !holds(only_if, files[path]),
+            Step::Replace(path, content, only_if, _) => {
+                holds(only_if, files[path].replace(content))
+            }
+            Step::Erase(path) => {
+                files[path] = None;
+                true
+            }
             Step::Put(path, _, Some(false)) => files[path].is_some(),
             Step::Put(path, content, _) => files[path].replace(content).is_none(),
             Step::Remove(path, found) => files[path].take().is_some() == found.unwrap_or(true),
@@ -62,7 +91,16 @@ impl Model for Folder {
             Step::Listed(sizes) => files.map(|file| file.map(|file| file.size.0)) == sizes,
             Step::End => return (true, None),
         };
-        (is_possible, Some(files))
+        (is_possible, Some((files, unseen)))
+    }
+}
+
+fn holds(only_if: Precondition, file: Option<Content>) -> bool {
+    match only_if {
+        Precondition::Always => true,
+        Precondition::Absent => file.is_none(),
+        Precondition::Present => file.is_some(),
+        Precondition::Matches(digest) => file.is_some_and(|file| file.digest == digest),
     }
 }
 
@@ -88,7 +126,9 @@ fn check_reads(operations: &[&Operation]) -> Vec<Violation> {
     let mut violations = Vec::new();
     for operation in operations {
         match (&operation.call, &operation.answer) {
-            (Call::Put { blob, .. }, _) => drop(written.insert(blob.content(), blob)),
+            (Call::Put { blob, .. } | Call::Replace { blob, .. }, _) => {
+                written.insert(blob.content(), blob);
+            }
             (Call::Read { opened, range, .. }, Some(Answer::Bytes(got))) => {
                 let expected =
                     written.get(opened).map(|blob| content_of(&blob.range(range.clone())));
@@ -115,8 +155,13 @@ fn search(operations: &[&Operation], until: Time) -> CheckResult {
         let answer = operation.definite_answer().filter(|_| operation.returned <= until);
         let step = step(&operation.call, answer)?;
         // An error that is a violation in itself leaves the outcome open, as no answer does.
-        let is_open =
-            matches!(step, Step::Put(.., None) | Step::Remove(_, None) | Step::Clear(None));
+        let is_open = matches!(
+            step,
+            Step::Put(.., None)
+                | Step::Replace(.., None)
+                | Step::Remove(_, None)
+                | Step::Clear(None)
+        );
         Some(timed(operation.sent, if is_open { NEVER } else { operation.returned }, step))
     });
     let steps: Vec<_> = steps.chain([timed(NEVER - 1, NEVER - 1, Step::End)]).collect();
@@ -144,12 +189,23 @@ fn step(call: &Call, answer: Option<&Answer>) -> Option<Step> {
         (Call::Put { path, blob }, _) => {
             Step::Put(number(path)?, blob.content(), outcome(ErrorKind::Exists))
         }
+        (Call::Replace { path, blob, only_if }, _) => {
+            let accepted = outcome(ErrorKind::Exists).or(outcome(ErrorKind::NotFound));
+            Step::Replace(number(path)?, blob.content(), *only_if, accepted)
+        }
+        (Call::Spoil { .. }, _) => return None,
+        (Call::Remove { path }, Some(Answer::Gone)) => Step::Erase(number(path)?),
         (Call::Remove { path }, _) => Step::Remove(number(path)?, outcome(ErrorKind::NotFound)),
         (Call::RemovePrefix { .. }, Some(Answer::Removed(count))) => Step::Clear(Some(*count)),
         (Call::RemovePrefix { .. }, _) => Step::Clear(None),
-        (_, Some(Answer::File { content, .. } | Answer::Opened { content, .. })) => {
-            Step::Saw(number(call.subject())?, Some(*content))
-        }
+        (
+            _,
+            Some(
+                Answer::File { content, .. }
+                | Answer::Opened { content, .. }
+                | Answer::Described(content),
+            ),
+        ) => Step::Saw(number(call.subject())?, Some(*content)),
         (Call::Read { path, opened, .. }, _) if is(ErrorKind::NotFound) => {
             Step::Missed(number(path)?, *opened)
         }

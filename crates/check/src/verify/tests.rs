@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use regrow_core::{ByteRate, ErrorKind, FileId, StageId};
+use regrow_core::{ByteRate, ErrorKind, FileId, Precondition, StageId, TokenId};
 
 use super::*;
 use crate::{
@@ -17,8 +17,13 @@ const B: Blob = Blob { seed: 2, size: 20 };
 
 /// The promises broken by calls that each last from one time to another.
 fn broken(calls: Vec<(Time, Time, Call, Answer)>) -> Vec<Promise> {
-    let operation =
-        |(sent, returned, call, answer)| Operation { call, sent, answer: Some(answer), returned };
+    let operation = |(sent, returned, call, answer)| Operation {
+        call,
+        via: Via::Native,
+        sent,
+        answer: Some(answer),
+        returned,
+    };
     let operations = calls.into_iter().map(operation).collect();
     let history = History { operations, notes: vec![Line::Settled] };
     judge(&history, &settings()).violations.iter().map(|violation| violation.promise).collect()
@@ -226,4 +231,77 @@ fn no_change_has_its_outcome_left_open_by_a_final_error_without_a_violation() {
         calls.push((4, 5, stat(PATH), file(Blob { seed: 3, size: 20 })));
         assert_eq!(broken(calls), [Promise::RetryableErrors, Promise::Linearizable]);
     }
+}
+
+fn replace(blob: Blob, only_if: Precondition) -> Call {
+    Call::Replace { path: PATH.into(), blob, only_if }
+}
+
+fn described(blob: Blob) -> Answer {
+    Answer::Described(blob.content())
+}
+
+#[test]
+fn of_two_overwrites_of_the_same_file_exactly_one_is_accepted() {
+    let (other, unchanged) =
+        (Blob { seed: 3, size: 20 }, Precondition::Matches(A.content().digest));
+    let race = |first, second| {
+        broken(vec![
+            (0, 1, replace(A, Precondition::Absent), described(A)),
+            (2, 3, replace(B, unchanged), first),
+            (2, 3, replace(other, unchanged), second),
+        ])
+    };
+    assert_eq!(race(error(ErrorKind::Exists), described(other)), []);
+    assert_eq!(race(described(B), described(other)), [Promise::Linearizable]);
+    assert_eq!(race(error(ErrorKind::Exists), error(ErrorKind::Exists)), [Promise::Linearizable]);
+    assert_eq!(race(described(A), error(ErrorKind::Exists)), [Promise::ExactBytes]);
+}
+
+#[test]
+fn an_overwrite_with_no_answer_may_happen_late_but_the_old_file_never_comes_back() {
+    let mut calls = vec![
+        (0, 1, replace(B, Precondition::Always), error(ErrorKind::TryAgain)),
+        (2, 3, replace(A, Precondition::Always), described(A)),
+        (4, 5, stat(PATH), described(A)),
+        (6, 7, stat(PATH), described(B)),
+    ];
+    assert_eq!(broken(calls.clone()), []);
+    calls.push((8, 9, stat(PATH), described(A)));
+    assert_eq!(broken(calls), [Promise::Linearizable]);
+}
+
+#[test]
+fn a_delete_through_s3_needs_no_file_and_leaves_none() {
+    let delete = |at| (at, at + 1, Call::Remove { path: PATH.into() }, Answer::Gone);
+    let seen = |answer| {
+        broken(vec![delete(0), (2, 3, put(A), described(A)), delete(4), (6, 7, stat(PATH), answer)])
+    };
+    assert_eq!(seen(error(ErrorKind::NotFound)), []);
+    assert_eq!(seen(described(A)), [Promise::Linearizable]);
+}
+
+#[test]
+fn a_spoiled_write_is_refused_and_leaves_nothing() {
+    let spoil = |answer| (0, 1, Call::Spoil { path: PATH.into(), blob: A }, answer);
+    assert_eq!(broken(vec![spoil(error(ErrorKind::Invalid))]), []);
+    assert_eq!(broken(vec![spoil(Answer::Done)]), [Promise::ExactBytes]);
+    let left = vec![spoil(error(ErrorKind::TryAgain)), (2, 3, stat(PATH), described(A))];
+    assert_eq!(broken(left), [Promise::Linearizable]);
+}
+
+#[test]
+fn a_token_reads_only_its_own_bucket_and_only_until_it_is_revoked() {
+    let (token, refused) = (TokenId(1), error(ErrorKind::Unauthorized));
+    let probe = |at, is_in_scope, answer: &Answer| {
+        let probe = (at, at + 1, Call::Probe { token, is_in_scope }, answer.clone());
+        broken(vec![(10, 20, Call::Revoke { token }, Answer::Done), probe])
+    };
+    for (at, answer) in [(5, &Answer::Done), (15, &Answer::Done), (15, &refused), (25, &refused)] {
+        assert_eq!(probe(at, true, answer), []);
+    }
+    assert_eq!(probe(5, false, &refused), []);
+    assert_eq!(probe(5, false, &Answer::Done), [Promise::Tokens]);
+    assert_eq!(probe(5, true, &refused), [Promise::Tokens]);
+    assert_eq!(probe(25, true, &Answer::Done), [Promise::Tokens]);
 }
