@@ -8,6 +8,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import statistics
 import sys
 import tempfile
@@ -82,6 +83,10 @@ def measure_tpch(cluster, folder, options):
 
 def main():
     options = parse_options()
+    # Dying at once would leave the files in TMPFS, and so their memory.
+    for each in (signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(each) != signal.SIG_IGN:
+            signal.signal(each, lambda number, _: sys.exit(128 + number))
     ensure_tmpfs(int(max(1, options.scale) * 1024 * MIB))
     with (
         tempfile.TemporaryDirectory(dir=TMPFS, prefix="regrow-bench-") as folder,

@@ -67,6 +67,29 @@ pub struct Outcome {
     pub verdict: Verdict,
 }
 
+/// Drops `run`, and so its processes, at SIGINT, SIGTERM or SIGHUP.
+async fn unless_interrupted(run: impl Future<Output = Result<Outcome>>) -> Result<Option<Outcome>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    let run = async {
+        let outcome = Box::pin(run).await;
+        if outcome.is_err() {
+            // A signal to the whole group can fail the run, through a child, before it is heard.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        outcome
+    };
+    tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
+        _ = hangup.recv() => Ok(None),
+        outcome = run => outcome.map(Some),
+    }
+}
+
 impl Run {
     /// Runs it. The process must have called [`crate::testbed::enter_namespaces`].
     pub async fn run(&self) -> Result<Outcome> {
@@ -76,7 +99,13 @@ impl Run {
         };
         let seed = self.seed.unwrap_or_else(|| rand::random::<u32>().into());
         eprintln!("seed {seed}; the history and the logs are in {}", dir.display());
-        let outcome = self.run_in(&dir, seed).await?;
+        let outcome = unless_interrupted(self.run_in(&dir, seed)).await?;
+        let Some(outcome) = outcome else {
+            if self.dir.is_none() {
+                std::fs::remove_dir_all(dir)?;
+            }
+            anyhow::bail!("interrupted");
+        };
         if self.dir.is_none() && outcome.verdict.violations.is_empty() {
             std::fs::remove_dir_all(dir)?;
         }
