@@ -57,6 +57,13 @@ impl Config {
         }
     }
 
+    /// The folder in which [`discover`](Self::discover) looks, even if it is gone.
+    pub fn discover_folder() -> Option<PathBuf> {
+        let remembered = || fs::read(pointer_path().ok()?).ok().map(std::ffi::OsString::from_vec);
+        let path = variable("REGROW_CONFIG").or_else(|| remembered().map(PathBuf::from))?;
+        if path.ends_with(Self::FILE_NAME) { path.parent().map(Path::to_owned) } else { Some(path) }
+    }
+
     /// Makes the file at `path` the one that this user's clients discover.
     pub fn remember(path: &Path) -> Result<()> {
         let path = path::absolute(path).map_err(|error| local_failure("find", path, error))?;
@@ -123,7 +130,8 @@ fn follow(pointer: &Path) -> Result<PathBuf> {
     };
     if !path.exists() {
         return Err(ErrorKind::Failed.because(format!(
-            "the cluster that you last started is gone ({} does not exist); {HOW_TO_FIND_ONE}",
+            "the cluster that you last started is gone ({} does not exist); {HOW_TO_FIND_ONE}. \
+             `regrow down` stops any of its nodes that still run",
             path.display()
         )));
     }

@@ -121,8 +121,20 @@ impl Client {
         program: &Program,
         options: &RunOptions,
     ) -> Result<JobInfo, JobError> {
-        let recipe = self.upload_program(program).await?;
-        self.run_recipe(inputs, outputs, RecipeRef::Inline(recipe), options).await
+        self.run_job(self.prepare_run(inputs, outputs, program, options).await?).await
+    }
+
+    /// Uploads `program`, and gives the job that [`Self::run`] would submit.
+    pub async fn prepare_run(
+        &self,
+        inputs: &[FilePath],
+        outputs: &[FilePath],
+        program: &Program,
+        options: &RunOptions,
+    ) -> Result<JobSpec> {
+        let recipe = RecipeRef::Inline(self.upload_program(program).await?);
+        let count = u32::try_from(outputs.len()).unwrap_or(u32::MAX);
+        Ok(one_task(recipe, inputs, count, Naming::Paths(outputs.to_vec()), options))
     }
 
     /// Like [`Self::run`], for a recipe that is registered or whose bundle is uploaded.

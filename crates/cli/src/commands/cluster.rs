@@ -1,8 +1,7 @@
 //! `up` and `down`: the command line of the launcher in [`regrow::local`].
 
 use std::{
-    env,
-    io::{self, IsTerminal},
+    env, io,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,10 +11,10 @@ use regrow::local::{Cluster, Options, Role};
 use regrow_client::Config;
 use regrow_core::{ByteCount, ByteRate, Error, ErrorKind};
 use regrow_durable::Target;
-use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use super::{
     exit::BadUsage,
+    interrupt::{self, Interrupt},
     output::{self, note},
     python,
     roles::StorageFlags,
@@ -107,6 +106,7 @@ impl Up {
         let options = self.options(&dir)?;
         let mut interrupt = Interrupt::listen()?;
         let cluster = start(&dir, options, &mut interrupt).await?;
+        tell_if_clients_move(&cluster);
         announce(&cluster);
         if self.detach {
             note(format_args!("Stop it with: regrow down --dir {}", cluster.dir().display()));
@@ -115,7 +115,7 @@ impl Up {
         note("Stop it with Ctrl-C.");
         loop {
             tokio::select! {
-                () = interrupt.arrives() => return cluster.down(),
+                _ = interrupt.arrives() => return cluster.down(),
                 () = tokio::time::sleep(Duration::from_millis(500)) => {}
             }
             // Looking at every node also reaps those that have died.
@@ -132,6 +132,7 @@ impl Up {
             defaults.runtime = python::folders_around(&env::current_exe()?, dir);
             let options = self.laid_over(&defaults)?;
             options.check().map_err(|why| BadUsage(why.to_string()))?;
+            warn_if_overcommitted(&options);
             return Ok(options);
         }
         let options = open_local(dir)?.options().clone();
@@ -182,12 +183,42 @@ impl Up {
     }
 }
 
+fn warn_if_overcommitted(options: &Options) {
+    let machine = rustix::system::sysinfo();
+    let machine = ByteCount(machine.totalram * u64::from(machine.mem_unit));
+    let wanted = ByteCount(options.memory.0.saturating_mul(options.workers.into()));
+    if wanted > machine {
+        note(format_args!(
+            "warning: the workers may hold {wanted} in all, and this machine has {machine}. \
+             --memory is for each worker"
+        ));
+    }
+}
+
+/// Clients follow the newest cluster, which would else look as if the files had vanished.
+fn tell_if_clients_move(cluster: &Cluster) {
+    let before = Config::discover().ok().and_then(|config| config.cluster_dir);
+    let Some(other) = before.and_then(|dir| open_local(&dir).ok()) else { return };
+    if other.dir() == cluster.dir() {
+        return;
+    }
+    let dir = other.dir().display();
+    if env::var_os("REGROW_CONFIG").is_some_and(|config| !config.is_empty()) {
+        note(format_args!("warning: REGROW_CONFIG still sends your commands to {dir}"));
+    } else if other.nodes().iter().any(|node| other.pid(node).is_some()) {
+        note(format_args!(
+            "The cluster in {dir} runs too. Commands now use the new one, unless REGROW_CONFIG \
+             names that folder."
+        ));
+    }
+}
+
 async fn start(dir: &Path, options: Options, interrupt: &mut Interrupt) -> Result<Cluster> {
     let (binary, folder) = (env::current_exe()?, dir.to_owned());
     let mut starting = tokio::task::spawn_blocking(move || Cluster::up(&binary, &folder, &options));
     tokio::select! {
         started = &mut starting => return started?,
-        () = interrupt.arrives() => {}
+        _ = interrupt.arrives() => {}
     }
     // The launcher gives up as soon as one of the nodes that it waits for is gone.
     while !starting.is_finished() {
@@ -234,34 +265,36 @@ fn announce(cluster: &Cluster) {
         output::print(format_args!("The cluster in {} serves.\n{fields}", cluster.dir().display()));
 }
 
-/// The signals that ask `up` to stop. Nodes have no terminal, so they get none of these themselves.
-struct Interrupt(Vec<Signal>);
-
-impl Interrupt {
-    fn listen() -> io::Result<Self> {
-        let mut kinds = vec![SignalKind::interrupt(), SignalKind::terminate()];
-        // Listening for a hang-up would undo `nohup`, under which stderr is never a terminal.
-        kinds.extend(io::stderr().is_terminal().then(SignalKind::hangup));
-        kinds.into_iter().map(signal).collect::<io::Result<_>>().map(Self)
-    }
-
-    async fn arrives(&mut self) {
-        futures::future::select_all(self.0.iter_mut().map(|it| Box::pin(it.recv()))).await;
-    }
-}
-
 impl Down {
-    pub(crate) fn run(self) -> Result<()> {
+    pub(crate) async fn run(self) -> Result<()> {
         if self.when_stdin_ends {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
         }
+        // One signal must not leave half a cluster running.
+        let mut interrupt = Interrupt::listen()?;
+        let insisting = async {
+            interrupt.arrives().await;
+            note("Still stopping the nodes. Ctrl-C again leaves them as they are.");
+            interrupt.arrives().await
+        };
+        tokio::select! {
+            stopped = tokio::task::spawn_blocking(|| self.stop()) => stopped?,
+            signal = insisting => interrupt::die_of(signal),
+        }
+    }
+
+    fn stop(self) -> Result<()> {
         let dir = match (self.dir, Config::discover()) {
             (Some(dir), _) => dir,
             (None, Ok(config)) => config.cluster_dir.context(
                 "the cluster that clients use was not started by `regrow up`; give --dir",
             )?,
-            (None, Err(_)) => default_dir()?,
+            (None, Err(_)) => Config::discover_folder().map_or_else(default_dir, Ok)?,
         };
+        if !Cluster::exists(&dir) && Cluster::stop_orphans(&dir)? > 0 {
+            let dir = dir.display();
+            return output::print(format_args!("Stopped. Its data is gone: {dir} was deleted."));
+        }
         open_local(&dir)?.down()?;
         let dir = dir.display();
         output::print(format_args!("Stopped. Its data stays: `regrow up --dir {dir}` resumes it."))

@@ -9,6 +9,7 @@ use regrow_core::{JobId, JobInfo, JobState};
 use serde_json::json;
 
 use super::{
+    interrupt::{self, Interrupt},
     output::{self, Format, note},
     progress::Bar,
     views::job_state,
@@ -74,7 +75,14 @@ impl Command {
 
 async fn watch(client: &Client, job: JobId, format: Format) -> Result<()> {
     let mut bar = Bar::for_job();
-    let job = client.watch_job(job, move |job| bar.show_job(job)).await?;
+    let mut interrupt = Interrupt::listen()?;
+    let job = tokio::select! {
+        ended = client.watch_job(job, move |job| bar.show_job(job)) => ended?,
+        signal = interrupt.arrives() => {
+            note(format_args!("Job {job} goes on. `regrow job cancel {job}` ends it."));
+            interrupt::die_of(signal)
+        }
+    };
     let shown = format.show_to_scripts(&job);
     let JobInfo { id, tasks, elapsed, .. } = JobError::check(job).map_err(JobError::into_error)?;
     note(format_args!("Job {id} succeeded: {tasks} tasks in {}.", output::time(elapsed)));

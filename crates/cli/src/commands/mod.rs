@@ -7,9 +7,11 @@ mod cluster;
 mod dashboard;
 mod exit;
 mod files;
+mod interrupt;
 mod jobs;
 mod logs;
 mod members;
+mod mistakes;
 mod observation;
 mod operate;
 mod output;
@@ -153,7 +155,7 @@ enum ClientCommand {
     /// List buckets, and choose which allow a path to be overwritten
     #[command(subcommand)]
     Bucket(buckets::Command),
-    /// Run one task, and wait until its outputs are saved
+    /// Run one task, and wait until its outputs are saved. Ctrl-C cancels it
     #[command(after_help = PLACEHOLDERS)]
     Run(recipes::Run),
     /// Register, list and show recipes
@@ -182,7 +184,7 @@ impl Line {
         let format = self.format;
         exit::report(match self.command {
             Command::Up(up) => block_on(up.run()),
-            Command::Down(down) => down.run(),
+            Command::Down(down) => block_on(down.run()),
             Command::Status => block_on(status::run(format)),
             Command::Dashboard => block_on(dashboard::print_link(format)),
             Command::Client(command) => block_on(command.run(format, self.patience)),

@@ -3,11 +3,18 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use regrow_client::{Client, JobError, Program, RunOptions};
-use regrow_core::{ByteCount, FilePath, Limits};
+use regrow_core::{ByteCount, FilePath, JobInfo, JobSpec, Limits};
 
-use super::output::Format;
+use super::{
+    interrupt::{self, Interrupt},
+    mistakes,
+    output::{Format, note},
+    views::job_state,
+};
+
+const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A recipe, and the limits of a task that runs it.
 #[derive(clap::Args, Debug)]
@@ -70,10 +77,11 @@ impl ProgramFlags {
 #[derive(clap::Args, Debug)]
 pub(crate) struct Run {
     /// A saved file that the task reads. Repeatable
-    #[arg(long = "in", value_name = "PATH", num_args = 1..)]
+    #[arg(long = "in", value_name = "PATH", num_args = 1.., value_parser = stored_path)]
     inputs: Vec<FilePath>,
     /// A path, not taken yet, for a file that the task writes. Repeatable
     #[arg(long = "out", value_name = "PATH", num_args = 1.., required = true)]
+    #[arg(value_parser = stored_path)]
     outputs: Vec<FilePath>,
     #[command(flatten)]
     program: ProgramFlags,
@@ -82,9 +90,42 @@ pub(crate) struct Run {
 impl Run {
     pub(crate) async fn run(self, client: &Client, format: Format) -> Result<()> {
         let (program, options) = self.program.into_parts();
-        let job = client.run(&self.inputs, &self.outputs, &program, &options).await;
-        format.show_to_scripts(&job.map_err(JobError::into_error)?)
+        if self.inputs.is_empty() && program.command.iter().any(|word| word.contains("{in}")) {
+            note("warning: there is no --in, so {in} stands for nothing");
+        }
+        let job = client.prepare_run(&self.inputs, &self.outputs, &program, &options).await?;
+        let job = JobError::check(run_unless_interrupted(client, job).await?);
+        let advise = |failure| mistakes::with_advice(failure, &program.command, &self.inputs);
+        format.show_to_scripts(&job.map_err(advise)?)
     }
+}
+
+/// The program looks like a child of this command, so it must not go on without it.
+async fn run_unless_interrupted(client: &Client, job: JobSpec) -> Result<JobInfo> {
+    let mut interrupt = Interrupt::listen()?;
+    // Shared, because a request that is under way may start the job even after the signal.
+    let submitted = client.submit(job).shared();
+    let signal = tokio::select! {
+        ended = async { client.wait_job(submitted.clone().await?.id).await } => return Ok(ended?),
+        signal = interrupt.arrives() => signal,
+    };
+    let cancel = async { client.cancel_job(submitted.await?.id).await };
+    let ended = tokio::select! {
+        ended = tokio::time::timeout(CANCEL_PATIENCE, cancel) => ended.ok().and_then(Result::ok),
+        _ = interrupt.arrives() => None,
+    };
+    match ended {
+        Some(job) => note(format_args!("Interrupted. Job {}: {}.", job.id, job_state(&job.state))),
+        None => note("Interrupted. The task may go on: see `regrow job ls`, and `job cancel`."),
+    }
+    interrupt::die_of(signal)
+}
+
+/// Both flags take several paths, so they also swallow a program that has no `--` before it.
+fn stored_path(text: &str) -> Result<FilePath, String> {
+    text.parse().map_err(|why| {
+        format!("{why}. A local file must be `put` first, and a program goes after --")
+    })
 }
 
 #[derive(clap::Subcommand, Debug)]

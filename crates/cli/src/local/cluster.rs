@@ -48,6 +48,10 @@ impl Cluster {
     /// Creates a cluster in `dir` whose nodes run `binary`, and returns once it serves. If `dir`
     /// holds a cluster already, `options` are ignored and this is [`Cluster::heal`].
     pub fn up(binary: &Path, dir: &Path, options: &Options) -> Result<Self> {
+        if !Self::exists(dir) {
+            // They would write into the new cluster's folders.
+            Self::stop_orphans(dir)?;
+        }
         let folder = Folder::create(dir)?;
         let _lock = folder.lock(LOCK_PATIENCE)?;
         let mut ports = Ports::default();
@@ -72,6 +76,14 @@ impl Cluster {
     /// Whether `dir` holds a cluster, running or not.
     pub fn exists(dir: &Path) -> bool {
         Folder(dir.to_owned()).plan().exists()
+    }
+
+    /// Stops the nodes of a cluster that was in `dir`, and that was deleted while they ran. Gives
+    /// their number.
+    pub fn stop_orphans(dir: &Path) -> Result<usize> {
+        let orphans = Process::orphans_of(&Folder::at(dir)?.nodes());
+        let count = orphans.len();
+        stop(orphans).map(|()| count)
     }
 
     /// The cluster in `dir`, as it is. Nodes that are started through it run `binary`.
@@ -323,14 +335,17 @@ impl Cluster {
     }
 
     fn stop_all(&self) -> Result<()> {
-        let nodes = self.running(self.nodes());
-        let everything = Process::in_sessions_of(&nodes);
-        signal_all(&nodes, Signal::TERM)?;
-        signal_all(&everything, Signal::CONT)?;
-        kill_all(&survivors(nodes, GRACE))?;
-        // What a node started ends with it, after clearing up behind it.
-        kill_all(&survivors(everything, GRACE))
+        stop(self.running(self.nodes()))
     }
+}
+
+fn stop(nodes: Vec<Process>) -> Result<()> {
+    let everything = Process::in_sessions_of(&nodes);
+    signal_all(&nodes, Signal::TERM)?;
+    signal_all(&everything, Signal::CONT)?;
+    kill_all(&survivors(nodes, GRACE))?;
+    // What a node started ends with it, after clearing up behind it.
+    kill_all(&survivors(everything, GRACE))
 }
 
 fn signal_all(processes: &[Process], signal: Signal) -> Result<()> {

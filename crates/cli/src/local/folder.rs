@@ -58,8 +58,12 @@ impl Folder {
         self.0.join("tls")
     }
 
+    pub(super) fn nodes(&self) -> PathBuf {
+        self.0.join("nodes")
+    }
+
     pub(super) fn of_node(&self, node: &Node) -> PathBuf {
-        self.0.join("nodes").join(&node.name)
+        self.nodes().join(&node.name)
     }
 
     pub(super) fn data(&self, node: &Node) -> PathBuf {

@@ -2,11 +2,13 @@
 
 use std::{
     collections::HashSet,
+    ffi::OsStr,
     fs, io,
     os::{
         fd::{AsFd, OwnedFd},
-        unix::process::CommandExt,
+        unix::{ffi::OsStrExt, fs::MetadataExt, process::CommandExt},
     },
+    path::Path,
     process::Command,
     time::{Duration, Instant},
 };
@@ -69,11 +71,28 @@ impl Process {
     /// Every process in the sessions that `leaders` lead, the leaders included.
     pub(super) fn in_sessions_of(leaders: &[Self]) -> Vec<Self> {
         let sessions: HashSet<u32> = leaders.iter().map(|leader| leader.pid).collect();
+        Self::all(|_, stat| sessions.contains(&stat.session))
+    }
+
+    /// The nodes that were started from a file under `nodes`, and whose log has been deleted since.
+    pub(super) fn orphans_of(nodes: &Path) -> Vec<Self> {
+        Self::all(|pid, stat| {
+            let line = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+            let words: Vec<_> = line.split(|byte| *byte == 0).map(OsStr::from_bytes).collect();
+            let [_program, _role, flag, config, ..] = words[..] else { return false };
+            stat.session == pid
+                && flag == "--config"
+                && Path::new(config).starts_with(nodes)
+                && fs::metadata(format!("/proc/{pid}/fd/1")).is_ok_and(|log| log.nlink() == 0)
+        })
+    }
+
+    fn all(is_wanted: impl Fn(u32, &Stat) -> bool) -> Vec<Self> {
         let boot = regrow_proto::host_id();
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
         let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
         pids.filter_map(|pid| Some((pid, Stat::of(pid)?)))
-            .filter(|(_, stat)| sessions.contains(&stat.session))
+            .filter(|(pid, stat)| is_wanted(*pid, stat))
             .map(|(pid, stat)| Self { pid, start_ticks: stat.start_ticks, boot: boot.clone() })
             .collect()
     }

@@ -18,6 +18,7 @@ mod jobs;
 mod launcher;
 mod limits;
 mod lineage_only;
+mod mistakes;
 mod pipeline;
 mod quarantine;
 mod readme;
