@@ -106,6 +106,7 @@ class Job:
             return TryAgain(message)
         if failure.kind != "Failed":
             return JobFailed(message)
+        message = message.replace("every file that {out} names", "every one of its outputs")
         for stage, name in self._names.items():
             if re.search(rf"stage [`\"]?{re.escape(name)}[`\"]?[ ,:]", message):
                 stderr = stage._program.localize(stderr)
