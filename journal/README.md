@@ -48,6 +48,7 @@ durable storage. An entry's figures are of the code as it then was.
 - [dashboard.md](dashboard.md): what the dashboard asks of the leader, and what that costs.
 - [python-recipes.md](python-recipes.md): storing a function as source, as a pickle, or as both; and `fork`.
 - [local-launcher.md](local-launcher.md): why `regrow up` has no daemon.
+- [new-user.md](new-user.md): what a newcomer without root ran into, and what an interrupt left behind.
 - [metrics.md](metrics.md): what a scrape costs, when a node is ready, and what systemd may not take from a worker.
 
 ## Checking
