@@ -155,3 +155,34 @@ for 165 s in all, and in the others for under 20.
 | 2253403791 | 3760 | 3418 | 3237 | 0.861 | 0.947 | 0.689 |
 | 1851479076 | 4094 | 3230 | 3312 | 0.809 | 1.025 | 0.666 |
 | 1798139708 | 4082 | 3217 | 3476 | 0.851 | 1.080 | 0.715 |
+
+## After tokens, TLS and the gateway, timed alternately
+Between `d48df29` and `90f6c51` came scoped tokens, TLS (off here), a checksum on every message, metrics, larger name records,
+a stop for `rseq`, and head starts for runtime files. The two were built side by side on one 32-core AMD EPYC VM running nothing
+else, and timed alternately, with a fresh seed for each pair:
+
+    ./dev bench pipelines --jobs 32 --only rack-loss --seed SEED
+
+Every run, in the order in which they were made. None had a wrong output or a failed job.
+
+| seed | commit | jobs an hour: no store | rack lost | share_rack_loss | with the read-back | CPU % user / system / idle, rack lost | files lost | tasks rebuilt | held at the gate | cores waited for the host's |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 356567991 | `d48df29` | 3693 | 3242 | 0.878 | 0.728 | 74 / 15 / 11 | 52 | 108 | 165 | 48 s |
+| 356567991 | `90f6c51` | 3987 | 3280 | 0.823 | 0.708 | 74 / 13 / 13 | 60 | 58 | 154 | 14 s |
+| 2732606383 | `d48df29` | 3844 | 3242 | 0.843 | 0.685 | 75 / 13 / 12 | 89 | 120 | 146 | 7 s |
+| 2732606383 | `90f6c51` | 3891 | 3270 | 0.840 | 0.675 | 75 / 13 / 12 | 128 | 114 | 161 | 4 s |
+| 1251182329 | `d48df29` | 4257 | 3539 | 0.831 | 0.678 | 73 / 13 / 14 | 57 | 36 | 106 | 3 s |
+| 1251182329 | `90f6c51` | 4182 | 3339 | 0.798 | 0.637 | 73 / 13 / 14 | 103 | 73 | 177 | 7 s |
+
+**The newer commit had the lower share in all three pairs**: a median of 0.823 against 0.843, which is below the older one's
+range. Yet with the rack lost it did 1.2% more, 0.9% more and 5.7% fewer jobs an hour. The first pair's gap is all in the
+no-store run, which has none of the new code, and which differed by 8% on one seed. In the third pair the newer commit lost
+nearly twice the files (it lost more in each pair), and held more tasks at the gate. So three pairs neither show a loss of
+2 or 3% nor rule one out.
+
+We read the changes for a cost for each task or byte, and found none of that size, so nothing was changed:
+
+- `rseq` was the first suspect. `strace` shows one call in a task of this job, and a stop costs 7 to 20 µs of its 50 ms.
+- Without TLS, files still go out by `sendfile`. The new checksum covers messages, and not files' bytes.
+- Only the C library is large enough for a head start. That happens once in a cluster's life, and the other workers ask again
+  after pauses of 2 ms that grow to 300 at most. It is on the clock here, and we did not time it.
