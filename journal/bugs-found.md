@@ -325,3 +325,9 @@ Test: `a_token_that_may_only_write_cannot_test_guesses_at_a_files_bytes`.
 Workers, durable storage and `up` create theirs with mode 700. A coordinator took the umask's, so any user of the machine
 could read every path, and every recipe's command and environment. A folder that exists keeps its mode.
 Test: `a_new_folder_is_closed_to_other_users`.
+
+## A client's read could consume a file
+
+Found by an independent review. Clients that wait for a lost file are counted among its readers, so that it is not evicted
+before they get it, and an `until-consumed` path goes when its last reader does. So if tasks read only other files of its stage,
+a client's read removed it, even under a token that may only read. Now the path goes only once a task has been among them.

@@ -51,6 +51,8 @@ pub(crate) struct File {
     pub(crate) readers: u32,
     pub(crate) is_named: bool,
     pub(crate) is_uploading: bool,
+    /// Whether a task is done with it. A client's read does not consume it.
+    pub(crate) is_consumed: bool,
 }
 
 impl File {
@@ -188,6 +190,7 @@ impl Stage {
             readers: 0,
             is_named,
             is_uploading: false,
+            is_consumed: false,
         };
         let files: Box<[File]> = record.outputs.iter().map(file).collect();
         files.iter().for_each(|file| self.tally.count(file, 1));

@@ -1,7 +1,7 @@
 //! Names come and go. What a file was made from stays for as long as the file needs it.
 
-use regrow_core::{ErrorKind, JobState, Request};
-use regrow_sim::{World, stage};
+use regrow_core::{ErrorKind, JobState, Keep, Request, StageSpec};
+use regrow_sim::{Work, World, stage};
 
 use crate::rig::*;
 
@@ -11,7 +11,7 @@ fn world_with_input() -> World {
     world
 }
 
-fn copy_of_input() -> Vec<regrow_core::StageSpec> {
+fn copy_of_input() -> Vec<StageSpec> {
     vec![kept_in("/out", stage("copy", 1, WORK, vec![stored("/data/in")]))]
 }
 
@@ -69,4 +69,26 @@ fn a_cancelled_job_leaves_nothing_behind() {
 
     world.ask(&Request::CancelJob { job }).unwrap();
     world.assert_all_is_collected();
+}
+
+#[test]
+fn a_client_that_waits_for_a_lost_file_does_not_consume_it() {
+    let mut world = World::new(without_cuts());
+    run(&mut world, chain(1, 1, "/approved"));
+    let parts = kept_in("/parts", stage("parts", 2, WORK, vec![]));
+    let parts = StageSpec { keep: Some(Keep::UntilConsumed), ..parts };
+    let slow = stage("slow", 1, Work { time: SECOND * 600, ..WORK }, vec![]);
+    world.submit(vec![parts, kept_in("/slow", slow)]);
+    world.pass(SECOND * 10);
+    run(
+        &mut world,
+        vec![kept_in("/out", stage("copy", 1, WORK, vec![stored(&part("/parts", 0))]))],
+    );
+    assert_eq!(world.stat(&part("/parts", 0)).unwrap_err().kind, ErrorKind::NotFound);
+
+    lose_all_memory(&mut world);
+    let regrown = world.read(&part("/parts", 1)).unwrap();
+    world.pass(SECOND * 30);
+    assert_eq!(rebuilds(&world), 1);
+    assert_eq!(world.read(&part("/parts", 1)), Ok(regrown));
 }

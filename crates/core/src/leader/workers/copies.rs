@@ -81,13 +81,20 @@ impl Core {
     /// A task will not read its inputs again. Those that were never saved never counted it.
     pub(crate) fn release_inputs(&mut self, task: TaskId) {
         let plan = self.graph[task.stage].plan.clone();
-        plan.inputs_of(task.index).for_each(|input| self.release_reader(input));
+        plan.inputs_of(task.index).for_each(|input| self.release(input, true));
     }
 
+    /// A client is no longer waiting for a file.
     pub(crate) fn release_reader(&mut self, id: FileId) {
+        self.release(id, false);
+    }
+
+    fn release(&mut self, id: FileId, by_task: bool) {
         let Some(file) = self.graph.file(id) else { return };
         let (is_named, is_available) = (file.is_named, file.is_available());
+        let is_consumed = file.is_consumed || by_task;
         let is_last = self.graph.update(id, |file| {
+            file.is_consumed = is_consumed;
             file.readers -= 1;
             file.readers == 0
         });
@@ -98,7 +105,9 @@ impl Core {
             self.runs.reconsider(id.maker());
         }
         let stage = &self.graph[id.stage];
-        if is_named && stage.plan.keep == Keep::UntilConsumed && stage.status.dependents > 0 {
+        let goes_when_consumed =
+            stage.plan.keep == Keep::UntilConsumed && stage.status.dependents > 0;
+        if is_named && is_consumed && goes_when_consumed {
             self.remove_name(id);
         } else {
             self.on_unwanted(id);
