@@ -331,3 +331,16 @@ Test: `a_new_folder_is_closed_to_other_users`.
 Found by an independent review. Clients that wait for a lost file are counted among its readers, so that it is not evicted
 before they get it, and an `until-consumed` path goes when its last reader does. So if tasks read only other files of its stage,
 a client's read removed it, even under a token that may only read. Now the path goes only once a task has been among them.
+
+## A node that was ready and then was not
+
+A test of the health checks failed once under heavy load: just after two coordinators woke from a pause, a node was ready, and
+at the next request was not. **The test did not say which node, and 40 tries did not repeat it.** By reading, a leader counted as
+ready for exactly as long as it held office: too long after a pause, and not at all once an election began, while its followers
+stayed ready. Now it is ready for 2 s after it last heard from a majority. The test is unchanged. A worker or the gateway may
+truly lose its leader in an election, so that may have been the cause instead. No answer about files depends on any of this.
+
+## A budget that could be logged but not read back
+
+`regrow budget` refuses more than 1,000 years, and so does the reader of the catalog, but the request itself did not. The fuzzer
+sent a longer one, and then no leader could start. The leader now refuses it.

@@ -22,6 +22,8 @@ const VIEW_LIFE: Duration = Duration::from_millis(250);
 pub(crate) struct Gauges {
     node: Arc<Node>,
     last_view: Mutex<Option<Arc<View>>>,
+    /// When a majority last confirmed it as leader, of the times that a health check has seen.
+    last_led: Mutex<Option<Instant>>,
 }
 
 /// The cluster as the core saw it.
@@ -38,8 +40,13 @@ impl Observed for Gauges {
             return Err(format!("it is waiting for {what}"));
         }
         DiskSpace::of(&node.config.dir)?.has_room()?;
-        let silence = node.last_followed.lock().map(|heard| heard.elapsed());
-        if node.is_serving() || silence.is_some_and(|silence| silence < MAJORITY_SILENCE_MAX) {
+        // Holding office proves nothing just after a pause. And a leader that steps down is as ready
+        // as a follower whose leader has, or every election would take it out of service.
+        let mut last_led = self.last_led.lock().await;
+        let silence = node.majority_silence().filter(|_| node.is_serving());
+        *last_led = silence.and_then(|silence| Instant::now().checked_sub(silence)).or(*last_led);
+        let last_heard = (*last_led).max(*node.last_followed.lock());
+        if last_heard.is_some_and(|heard| heard.elapsed() < MAJORITY_SILENCE_MAX) {
             return Ok(());
         }
         Err("it neither follows a leader nor leads a majority of the coordinators".to_owned())
@@ -61,7 +68,11 @@ impl Observed for Gauges {
 
 impl Gauges {
     pub(crate) fn of(node: &Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node: node.clone(), last_view: Mutex::default() })
+        Arc::new(Self {
+            node: node.clone(),
+            last_view: Mutex::default(),
+            last_led: Mutex::default(),
+        })
     }
 
     /// None unless this coordinator leads, so that a sum over all of them counts nothing twice.

@@ -116,12 +116,17 @@ impl Node {
 
     /// Whether it leads and has lately heard from a majority. No answer may depend on this.
     pub(crate) fn is_in_touch(&self) -> bool {
-        let Some(raft) = self.raft.get() else { return false };
-        let metrics = raft.metrics();
+        self.majority_silence().is_some_and(|silence| silence < MAJORITY_SILENCE_MAX)
+    }
+
+    /// How long ago a majority last confirmed that it leads, if it still believes so.
+    pub(crate) fn majority_silence(&self) -> Option<Duration> {
+        let metrics = self.raft.get()?.metrics();
         let metrics = metrics.borrow_watched();
-        let heard = metrics.last_quorum_acked.as_ref().map(|heard| heard.elapsed());
-        heard.is_some_and(|silence| silence < MAJORITY_SILENCE_MAX)
-            || metrics.membership_config.voter_ids().eq([metrics.id])
+        if metrics.membership_config.voter_ids().eq([metrics.id]) {
+            return Some(Duration::ZERO);
+        }
+        metrics.last_quorum_acked.as_ref().map(|heard| heard.elapsed())
     }
 
     /// The address of the leader, if it is known to be another coordinator.
