@@ -7,7 +7,7 @@ pub use humantime_serde::serialize;
 use serde::{Deserialize, Deserializer, de};
 
 /// Longer ones could overflow a clock that they are added to.
-const LONGEST: Duration = Duration::from_secs(1000 * 365 * 24 * 3600);
+pub(crate) const LONGEST: Duration = Duration::from_secs(1000 * 365 * 24 * 3600);
 /// humantime panics on a sum that is just past the longest `Duration`. No text within these limits
 /// comes near that.
 const BYTES_MAX: usize = 100;

@@ -20,6 +20,9 @@ impl Core {
                 format_duration(self.settings.budget)
             )));
         }
+        if budget > crate::duration::LONGEST {
+            return Err(ErrorKind::Invalid.because("that budget is too long; choose a shorter one"));
+        }
         self.settings.budget = budget;
         self.graph.settings.budget = budget;
         let record = self.catalog.get(&keys::cluster()).expect("the cluster has been created");
