@@ -21,8 +21,6 @@ use crate::{
 };
 
 const WORKERS_ON_THE_WAY: [u32; 2] = [10, 100];
-/// Three coordinators and the durable service.
-const OTHER_NODES: u32 = 4;
 const KILLED_SHARE: f64 = 0.12;
 const WIDTH: u32 = 100;
 const TASKS_PER_JOB: u64 = 3 * WIDTH as u64 + 11;
@@ -34,7 +32,7 @@ const IDLE_TIME: Duration = Duration::from_secs(3);
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// How many nodes the largest cluster has, of all roles
-    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(6..=1000))]
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(7..=1000))]
     nodes: u32,
     /// How many jobs each cluster runs before the kill, and again across it
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
@@ -50,7 +48,7 @@ struct Measured {
 
 pub(crate) async fn run(Arguments { nodes, jobs }: Arguments) -> Result<()> {
     processes::raise_descriptor_limit()?;
-    let most = nodes - OTHER_NODES;
+    let most = nodes - Options::with_workers(0).nodes() as u32;
     let mut runs = Vec::new();
     for workers in WORKERS_ON_THE_WAY.into_iter().filter(|&workers| workers < most).chain([most]) {
         announce(&format!("{workers} workers"));

@@ -91,11 +91,15 @@ impl Options {
         }
     }
 
+    /// How many nodes the cluster has, of all roles.
+    pub fn nodes(&self) -> u64 {
+        let (durable, gateway) = (u64::from(self.storage.is_none()), 1);
+        u64::from(self.workers) + u64::from(self.coordinators) + durable + gateway
+    }
+
     /// Says why no cluster can be created with these options, if none can.
     pub fn check(&self) -> Result<()> {
-        let nodes = u64::from(self.workers) + u64::from(self.coordinators);
-        let nodes = nodes + u64::from(self.storage.is_none());
-        // The gateway is only a client of the others, and is not counted.
+        let nodes = self.nodes();
         ensure!(nodes <= NODES_MAX, "that makes {nodes} nodes; one machine runs up to {NODES_MAX}");
         ensure!(self.workers > 0, "a cluster needs at least one worker");
         ensure!(self.racks > 0, "a cluster needs at least one rack");
@@ -244,9 +248,18 @@ mod tests {
     }
 
     #[test]
+    fn the_limit_counts_every_node_that_is_planned() {
+        for storage in [None, Some(Target::bundled("127.0.0.1:9"))] {
+            let options = Options { storage, ..Options::default() };
+            let plan = Plan::new(&options, &mut Ports::default()).unwrap();
+            assert_eq!(plan.nodes.len() as u64, options.nodes());
+        }
+    }
+
+    #[test]
     fn a_thousand_nodes_are_allowed_and_no_more() {
-        assert!(Options::with_workers(996).check().is_ok());
-        assert!(Options::with_workers(997).check().is_err());
+        assert!(Options::with_workers(995).check().is_ok());
+        assert!(Options::with_workers(996).check().is_err());
         assert!(Options::with_workers(u32::MAX).check().is_err());
     }
 }
