@@ -101,15 +101,21 @@ async fn describe_all(
     others.dedup();
     answers.extend(describe(&others).await);
 
-    // One that refuses the token while others take it is a stranger at a coordinator's address.
-    let is_token_right = answers.iter().any(|(_, answer)| answer.is_ok());
+    // If one answers, this client's token and `tls` are right, so any other's failure is its own.
+    let is_client_right = answers.iter().any(|(_, answer)| answer.is_ok());
+    // One that refuses the token then is a stranger at a coordinator's address.
     let is_stranger =
-        |error: &regrow_core::Error| is_token_right && error.kind == ErrorKind::Unauthorized;
+        |error: &regrow_core::Error| is_client_right && error.kind == ErrorKind::Unauthorized;
     let line = |(address, answer): (String, regrow_core::Result<_>)| match answer {
         Ok(status) => Ok(NodeLine::of_coordinator(address, status)),
         Err(error) if error.is_retryable() || is_stranger(&error) => {
             Ok(NodeLine::silent(Role::Coordinator, address))
         }
+        Err(error) if is_client_right => Ok(NodeLine {
+            condition: Some("unusable".to_owned()),
+            warnings: vec![error.message],
+            ..NodeLine::silent(Role::Coordinator, address)
+        }),
         Err(error) => Err(error.into()),
     };
     answers.into_iter().map(line).collect()
@@ -283,8 +289,8 @@ fn warnings(
     if status.is_none() {
         warnings.push("there is no leader, so nothing is served until there is one".to_owned());
     }
-    for node in nodes.iter().filter(|node| node.role == Role::Coordinator && node.up) {
-        let own = node.condition.iter().chain(&node.warnings);
+    for node in nodes.iter().filter(|node| node.role == Role::Coordinator) {
+        let own = node.condition.iter().filter(|_| node.up).chain(&node.warnings);
         warnings.extend(own.map(|why| format!("{}: {why}", node.name)));
     }
     let down = nodes.iter().filter(|node| !node.up).count();

@@ -125,6 +125,21 @@ fn a_client_whose_setting_does_not_match_gets_nothing_and_is_told_what_to_do() {
 }
 
 #[test]
+fn status_shows_the_cluster_and_says_why_when_one_coordinators_certificate_is_refused() {
+    let site = Site::up("--tls --workers 1");
+    // The certificate does not name 0.0.0.0, by which Linux reaches the same port.
+    let mut coordinators = site.cluster.coordinators();
+    coordinators[0] = coordinators[0].replace("127.0.0.1", "0.0.0.0");
+    let access = format!("token_file = 'cluster/token'\ntls = '{CA}'");
+    site.write("other.toml", format!("coordinators = {coordinators:?}\n{access}"));
+    let status = finish(site.command("status").env("REGROW_CONFIG", "other.toml"));
+    let text = status.succeeds().text();
+    for expected in ["worker-0", "DOWN (unusable)", "certificate is refused"] {
+        assert!(text.contains(expected), "{text}");
+    }
+}
+
+#[test]
 fn tls_never_falls_back_to_plain_text() {
     let site = Site::up("--workers 1");
     site.regrow("certificates pki 127.0.0.1").succeeds();
