@@ -2,6 +2,7 @@
 
 use hyper::StatusCode;
 use regrow_core::{Error, ErrorKind};
+use regrow_s3::errors::custom;
 use s3s::{S3Error, S3ErrorCode};
 
 /// For an error about a file.
@@ -25,11 +26,4 @@ pub(crate) fn of_bucket(error: Error) -> S3Error {
         ErrorKind::Exists => S3Error::with_message(S3ErrorCode::BucketNotEmpty, error.message),
         _ => of_file(error),
     }
-}
-
-/// An error that S3 has no code for.
-pub(crate) fn custom(code: &'static str, status: StatusCode, message: String) -> S3Error {
-    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
-    error.set_status_code(status);
-    error
 }

@@ -7,7 +7,10 @@ use std::{io, mem, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use regrow_core::{ByteCount, Content, Digester};
-use regrow_durable::service::{Checksums, declared_length};
+use regrow_s3::{
+    Checksums,
+    limits::{BODY_MAX, declared_length},
+};
 use s3s::{
     S3Error, S3Request, S3Result,
     dto::{Checksum, StreamingBlob},
@@ -16,8 +19,6 @@ use s3s::{
 use tokio::{io::AsyncRead, time::timeout};
 use tokio_util::io::StreamReader;
 
-/// S3's own limit on one PUT or part.
-const BODY_MAX: ByteCount = ByteCount::gib(5);
 /// How long a writer may send nothing.
 const STALL_MAX: Duration = Duration::from_secs(60);
 
@@ -54,7 +55,7 @@ impl Intake {
         let (headers, trailers) = (&request.headers, request.trailing_headers.clone());
         Self {
             checksums: Some(Checksums::promised_by(headers.clone(), trailers)),
-            ..Self::new(pieces.fuse().boxed(), declared_length(headers).map(ByteCount))
+            ..Self::new(pieces.fuse().boxed(), declared_length(headers))
         }
     }
 

@@ -118,7 +118,7 @@ async fn serve(config: Config, http: HttpPort) -> anyhow::Result<()> {
     s3.set_auth(Keys(token));
     s3.set_access(Screen);
     s3.set_validation(names::BucketNames);
-    let limits = Arc::new(regrow_durable::service::body_limits());
+    let limits = Arc::new(regrow_s3::limits::of_held_bodies());
     s3.set_config(Arc::new(StaticConfigProvider::new(limits)));
     let (s3, limit) = (s3.build(), patience.saturating_add(ANSWER_SLACK));
 

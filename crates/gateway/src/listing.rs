@@ -1,14 +1,13 @@
 //! Both versions of ListObjects, over the leader's listing by folder.
 
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use regrow_client::Client;
 use regrow_core::{Content, Listed, WallTime};
-use s3s::{S3Result, dto::*, s3_error};
+use regrow_s3::pages;
+use s3s::{S3Result, dto::*};
 
 use crate::{errors, names, read};
 
-const PAGE_MAX: i32 = 1000;
 const ESCAPED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
@@ -43,10 +42,6 @@ impl Encoding {
     pub(crate) fn apply(self, key: &str) -> String {
         if self.is_url { utf8_percent_encode(key, ESCAPED).to_string() } else { key.to_owned() }
     }
-}
-
-pub(crate) fn page_size(asked: Option<i32>) -> i32 {
-    asked.unwrap_or(PAGE_MAX).clamp(0, PAGE_MAX)
 }
 
 /// A page is full unless it is the last, and the last is never empty: some clients rely on both.
@@ -100,14 +95,14 @@ pub(crate) async fn second_version(
     input: ListObjectsV2Input,
 ) -> S3Result<ListObjectsV2Output> {
     let token = input.continuation_token.as_deref().filter(|token| !token.is_empty());
-    let resume = token.map(decode_token).transpose()?;
+    let resume = token.map(pages::key_in).transpose()?;
     let encoding = Encoding::of(input.encoding_type.as_ref());
     let query = Query {
         bucket: &input.bucket,
         prefix: input.prefix.as_deref(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
         after: resume.as_deref().or(input.start_after.as_deref()),
-        limit: page_size(input.max_keys),
+        limit: pages::size(input.max_keys),
         encoding,
     };
     let Page { objects, folders, next } = page(client, &query).await?;
@@ -115,7 +110,7 @@ pub(crate) async fn second_version(
         key_count: Some((objects.len() + folders.len()) as i32),
         max_keys: Some(query.limit),
         is_truncated: Some(next.is_some()),
-        next_continuation_token: next.map(|key| BASE64_URL_SAFE_NO_PAD.encode(key)),
+        next_continuation_token: next.as_deref().map(pages::token_of),
         contents: Some(objects),
         common_prefixes: Some(folders),
         prefix: Some(encoding.apply(query.prefix.unwrap_or_default())),
@@ -138,7 +133,7 @@ pub(crate) async fn first_version(
         prefix: input.prefix.as_deref(),
         delimiter: input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty()),
         after: input.marker.as_deref(),
-        limit: page_size(input.max_keys),
+        limit: pages::size(input.max_keys),
         encoding,
     };
     let Page { objects, folders, next } = page(client, &query).await?;
@@ -156,9 +151,4 @@ pub(crate) async fn first_version(
         name: Some(input.bucket),
         ..Default::default()
     })
-}
-
-fn decode_token(token: &str) -> S3Result<String> {
-    let key = BASE64_URL_SAFE_NO_PAD.decode(token).ok().and_then(|key| String::from_utf8(key).ok());
-    key.ok_or_else(|| s3_error!(InvalidArgument, "the continuation token is not from a listing"))
 }

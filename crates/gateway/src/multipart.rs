@@ -7,21 +7,20 @@ use std::{
 
 use regrow_client::Client;
 use regrow_core::{ByteCount, Content, Digest, ErrorKind};
+use regrow_s3::{limits, pages};
 use s3s::{S3Result, dto::*, s3_error};
 
 use crate::{
     errors,
     http::Lull,
     intake::Intake,
-    listing::{Encoding, page_size},
+    listing::Encoding,
     names,
     read::{self, Wanted},
     staging::{self, Staging},
     uploads::{State, Upload, Uploads, no_such_upload},
     write::{self, Terms},
 };
-
-const PARTS_MAX: i32 = 10_000;
 
 pub(crate) struct Multipart {
     pub(crate) uploads: Uploads,
@@ -63,9 +62,7 @@ impl Multipart {
         number: PartNumber,
         intake: &mut Intake,
     ) -> S3Result<ETag> {
-        if !(1..=PARTS_MAX).contains(&number) {
-            return Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {PARTS_MAX}"));
-        }
+        limits::check_part_number(number)?;
         upload.state().await.parts()?;
         let part = self.staging.receive(intake).await?;
         let etag = names::etag(part.content.digest);
@@ -112,7 +109,7 @@ impl Multipart {
         input: ListPartsInput,
     ) -> S3Result<ListPartsOutput> {
         let upload = self.find(client, &input.bucket, &input.key, &input.upload_id).await?;
-        let (after, limit) = (input.part_number_marker.unwrap_or(0), page_size(input.max_parts));
+        let (after, limit) = (input.part_number_marker.unwrap_or(0), pages::size(input.max_parts));
         let mut state = upload.state().await;
         let mut rest =
             state.parts()?.range(after.saturating_add(1)..).map(|(&number, part)| Part {
@@ -160,7 +157,7 @@ impl Multipart {
                 && input.key_marker.as_ref().is_none_or(is_later)
         });
         found.sort_by(|one, other| (&one.0, &one.1).cmp(&(&other.0, &other.1)));
-        let limit = page_size(input.max_uploads);
+        let limit = pages::size(input.max_uploads);
         let is_truncated = found.len() > limit as usize;
         found.truncate(limit as usize);
         let encoding = Encoding::of(input.encoding_type.as_ref());

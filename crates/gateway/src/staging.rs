@@ -12,16 +12,13 @@ use std::{
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt, stream};
-use hyper::StatusCode;
 use regrow_core::{ByteCount, Content};
+use regrow_s3::errors;
 use s3s::{S3Error, S3Result, s3_error};
 use tokio::io::{AsyncWriteExt, BufWriter};
 use tokio_util::io::ReaderStream;
 
-use crate::{
-    errors,
-    intake::{Intake, Pieces},
-};
+use crate::intake::{Intake, Pieces};
 
 /// How much is written or read at a time.
 const STEP: ByteCount = ByteCount::kib(512);
@@ -115,9 +112,7 @@ async fn read_back(part: Arc<Part>) -> S3Result<Pieces> {
 
 fn disk_error(error: io::Error) -> S3Error {
     tracing::warn!(%error, "a part cannot be staged");
-    if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
-        let why = "the gateway's disk has no room for this part; abort other uploads, or make room";
-        return errors::custom("InsufficientStorage", StatusCode::INSUFFICIENT_STORAGE, why.into());
-    }
-    s3_error!(InternalError, "the gateway's disk failed: {error}")
+    let advice = "the gateway's disk has no room for this part; abort other uploads, or make room";
+    errors::if_disk_is_full(&error, advice)
+        .unwrap_or_else(|| s3_error!(InternalError, "the gateway's disk failed: {error}"))
 }

@@ -4,35 +4,29 @@ use std::{fs::File, io, mem, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream::BoxStream};
-use hyper::{HeaderMap, header::CONTENT_LENGTH};
+use hyper::HeaderMap;
+use regrow_core::ByteCount;
+use regrow_s3::{
+    Checksums,
+    limits::{BODY_MAX, declared_length},
+};
 use s3s::{
     S3Request, S3Result, StdError, TrailingHeaders,
     dto::{Checksum, StreamingBlob},
     s3_error,
 };
 
-use super::{
-    blocking, checksums::Checksums, direct::DirectFile, disk::Staged, disk_error,
-    throttle::Throttle,
-};
+use super::{blocking, direct::DirectFile, disk::Staged, disk_error, throttle::Throttle};
 
-/// S3's own limit on one PUT or part.
-const BODY_MAX: u64 = 5 << 30;
 /// How long a writer may send nothing, and how long the disk may take over one step.
 const STALL_MAX: Duration = Duration::from_secs(60);
 /// How long the rest of a failed body is read for.
 const DISCARD_MAX: Duration = Duration::from_secs(2);
 
-/// How many bytes a request says that its body has, without the framing of `aws-chunked`.
-pub fn declared_length(headers: &HeaderMap) -> Option<u64> {
-    let length = headers.get("x-amz-decoded-content-length").or(headers.get(CONTENT_LENGTH))?;
-    length.to_str().ok()?.parse().ok()
-}
-
 /// A body, and what its request says of it.
 pub(super) struct Body {
     pieces: BoxStream<'static, Result<Bytes, StdError>>,
-    length: u64,
+    length: ByteCount,
     headers: HeaderMap,
     trailers: Option<TrailingHeaders>,
 }
@@ -42,7 +36,7 @@ impl Body {
         let headers = request.headers.clone();
         let length = declared_length(&headers).ok_or_else(|| s3_error!(MissingContentLength))?;
         if length > BODY_MAX {
-            return Err(s3_error!(EntityTooLarge, "send more than 5 GiB in parts"));
+            return Err(s3_error!(EntityTooLarge, "send more than {BODY_MAX} in parts"));
         }
         let pieces = futures::stream::iter(bytes).flatten().boxed();
         Ok(Self { pieces, length, headers, trailers: request.trailing_headers.clone() })
@@ -68,7 +62,7 @@ impl Body {
         staged: Staged,
         throttle: &Throttle,
     ) -> S3Result<(Staged, Checksum)> {
-        let length = self.length;
+        let ByteCount(length) = self.length;
         let checksums = Checksums::promised_by(mem::take(&mut self.headers), self.trailers.take());
         let mut sink = on_disk(move || {
             let file = File::create_new(staged.path()).and_then(DirectFile::new);

@@ -2,23 +2,20 @@
 
 use std::ops::Bound;
 
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use regrow_s3::pages;
 use s3s::{
     S3Result,
     dto::{CommonPrefix, ListObjectsV2Input, ListObjectsV2Output, Object},
-    s3_error,
 };
 
 use super::disk::Objects;
 
-const PAGE_MAX: i32 = 1000;
-
 pub(super) fn page(objects: &Objects, input: ListObjectsV2Input) -> S3Result<ListObjectsV2Output> {
     let prefix = input.prefix.as_deref().unwrap_or_default();
     let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
-    let max_keys = input.max_keys.unwrap_or(PAGE_MAX).clamp(0, PAGE_MAX);
+    let max_keys = pages::size(input.max_keys);
     // A token is the first key of its page.
-    let resume = input.continuation_token.as_deref().map(decode_token).transpose()?;
+    let resume = input.continuation_token.as_deref().map(pages::key_in).transpose()?;
     let from = match (resume.as_deref(), input.start_after.as_deref()) {
         (Some(key), _) => Bound::Included(key),
         (None, Some(key)) if key >= prefix => Bound::Excluded(key),
@@ -37,7 +34,7 @@ pub(super) fn page(objects: &Objects, input: ListObjectsV2Input) -> S3Result<Lis
             continue;
         }
         if contents.len() + groups.len() == max_keys as usize {
-            next_token = (max_keys > 0).then(|| BASE64_URL_SAFE_NO_PAD.encode(key));
+            next_token = (max_keys > 0).then(|| pages::token_of(key));
             break;
         }
         match group {
@@ -66,9 +63,4 @@ pub(super) fn page(objects: &Objects, input: ListObjectsV2Input) -> S3Result<Lis
         continuation_token: input.continuation_token,
         ..Default::default()
     })
-}
-
-fn decode_token(token: &str) -> S3Result<String> {
-    let key = BASE64_URL_SAFE_NO_PAD.decode(token).ok().and_then(|key| String::from_utf8(key).ok());
-    key.ok_or_else(|| s3_error!(InvalidArgument, "the continuation token is not from this service"))
 }

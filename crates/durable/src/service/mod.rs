@@ -2,7 +2,6 @@
 //!
 //! This module owns its settings and its start.
 
-mod checksums;
 mod direct;
 mod disk;
 mod download;
@@ -24,12 +23,13 @@ use anyhow::Context;
 use hyper::{Method, Request, body::Incoming};
 use regrow_core::ByteRate;
 use regrow_proto::{Tls, Token, http::Port};
+use regrow_s3::{errors, limits};
 use regrow_web::{HttpPort, RequestTimer};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::{
-    HttpError, HttpResponse, S3Error, S3ErrorCode, S3Result,
+    HttpError, HttpResponse, S3Error, S3Result,
     auth::SimpleAuth,
-    config::{S3Config, StaticConfigProvider},
+    config::StaticConfigProvider,
     s3_error,
     service::{S3Service, S3ServiceBuilder},
 };
@@ -38,7 +38,6 @@ use tokio::time::timeout;
 
 pub(crate) use self::metrics::DESCRIPTION_KEY;
 pub use self::metrics::Description;
-pub use self::{checksums::Checksums, intake::declared_length};
 use self::{
     disk::Disk, metrics::Gauges, operations::Operations, throttle::Throttle, uploads::Uploads,
 };
@@ -146,7 +145,7 @@ impl Service {
             gauges: gauges.clone(),
         });
         s3.set_auth(SimpleAuth::from_single(ACCESS_KEY, token.expose()));
-        s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(body_limits()))));
+        s3.set_config(Arc::new(StaticConfigProvider::new(Arc::new(limits::of_held_bodies()))));
         Ok(Self { port, s3: s3.build(), uploads, gauges })
     }
 
@@ -191,16 +190,6 @@ async fn answer_in_time(
     timeout(ANSWER_MAX, response).await.map_err(|elapsed| HttpError::new(elapsed.into()))?
 }
 
-/// Bounds the bodies that s3s holds in memory. It reads a form before it checks the signature.
-pub fn body_limits() -> S3Config {
-    let mut limits = S3Config::default();
-    limits.xml_max_body_size = 4 << 20;
-    limits.post_object_max_file_size = 1 << 20;
-    limits.form_max_field_size = 16 << 10;
-    limits.form_max_fields_size = 64 << 10;
-    limits
-}
-
 /// Runs `work` off the async threads. It runs to its end even if the client hangs up.
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> S3Result<T> + Send + 'static,
@@ -210,13 +199,7 @@ async fn blocking<T: Send + 'static>(
 
 /// What a client is told when the disk fails.
 fn disk_error(error: std::io::Error) -> S3Error {
-    use std::io::ErrorKind::{QuotaExceeded, StorageFull};
     tracing::warn!(%error, "the disk failed a request");
-    if !matches!(error.kind(), StorageFull | QuotaExceeded) {
-        return s3_error!(InternalError, "the durable service's disk failed: {error}");
-    }
-    let code = S3ErrorCode::Custom("InsufficientStorage".into());
-    let mut full = S3Error::with_message(code, "the durable service's disk is full: make room");
-    full.set_status_code(hyper::StatusCode::INSUFFICIENT_STORAGE);
-    full
+    errors::if_disk_is_full(&error, "the durable service's disk is full: make room")
+        .unwrap_or_else(|| s3_error!(InternalError, "the durable service's disk failed: {error}"))
 }

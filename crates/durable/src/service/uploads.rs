@@ -9,6 +9,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use regrow_s3::limits;
 use s3s::{
     S3Result,
     dto::{CompletedPart, ETag},
@@ -20,7 +21,6 @@ use super::disk::{Name, Staged};
 /// An upload with no part under way for this long is abandoned.
 pub(super) const IDLE_MAX: Duration = Duration::from_secs(600);
 const UPLOADS_MAX: usize = 10_000;
-const PARTS_MAX: i32 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Uploads(Mutex<HashMap<String, Upload>>);
@@ -53,9 +53,7 @@ impl Uploads {
     }
 
     pub(super) fn expect_part(&self, id: String, name: &Name, number: i32) -> S3Result<Arriving> {
-        if !(1..=PARTS_MAX).contains(&number) {
-            return Err(s3_error!(InvalidArgument, "parts are numbered from 1 to {PARTS_MAX}"));
-        }
+        limits::check_part_number(number)?;
         let hold = find(&mut self.0.lock(), &id, name)?.arriving.clone();
         Ok(Arriving { id, number, _hold: hold })
     }
