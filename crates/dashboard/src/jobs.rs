@@ -33,7 +33,9 @@ pub(crate) async fn list(Visitor { client, .. }: Visitor, search: Search) -> Res
     while newest > floor && found.len() < limit {
         let after = newest.saturating_sub(width).max(floor);
         let window = jobs_between(&client, JobId(after), JobId(newest)).await?.into_iter().rev();
-        found.extend(window.filter(|job| search.state.as_ref().is_none_or(|it| it == state(job))));
+        found.extend(
+            window.filter(|job| search.state.as_ref().is_none_or(|it| it == job.state.name())),
+        );
         (newest, width) = (after, (width * 4).min(Request::PAGE_ITEMS_MAX.into()));
     }
     let next = found.get(limit - 1).map_or(newest + 1, |job| job.id.0);
@@ -65,16 +67,6 @@ pub(crate) async fn show(
     Ok(json!({ "job": shown, "graph": stages::graph(&resident) }))
 }
 
-fn state(job: &JobInfo) -> &'static str {
-    match job.state {
-        JobState::Queued => "queued",
-        JobState::Running => "running",
-        JobState::Succeeded => "succeeded",
-        JobState::Failed(_) => "failed",
-        JobState::Cancelled => "cancelled",
-    }
-}
-
 fn summary(job: &JobInfo) -> Value {
     let failure = match &job.state {
         JobState::Failed(failure) => json!({ "message": failure.error.message }),
@@ -83,7 +75,7 @@ fn summary(job: &JobInfo) -> Value {
     json!({
         "id": job.id.to_string(),
         "name": job.name,
-        "state": state(job),
+        "state": job.state.name(),
         "elapsed_s": job.elapsed.as_secs_f64(),
         "tasks": job.tasks,
         "tasks_saved": job.tasks_saved,

@@ -11,6 +11,7 @@ use axum::{
 use hashlink::LruCache;
 use parking_lot::Mutex;
 use regrow_client::{Client, Error, ErrorKind, Patience, Result, Token};
+use regrow_web::bearer;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::{
@@ -138,11 +139,6 @@ impl Visitor {
             Err(error) => failure(&error),
         }
     }
-}
-
-fn bearer(headers: &HeaderMap) -> Option<&str> {
-    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
 fn parse<Parameters: DeserializeOwned>(query: Option<String>) -> Result<Parameters> {

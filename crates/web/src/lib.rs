@@ -17,6 +17,7 @@ pub use self::{
     disk::DiskSpace,
     port::{HttpPort, Identity},
     requests::RequestTimer,
+    routes::bearer,
     sheet::{Figure, Sheet},
 };
 

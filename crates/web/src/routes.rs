@@ -40,15 +40,20 @@ pub(crate) fn of_node(node: Arc<impl Observed>, identity: Identity, token: Token
         .with_state(Arc::new(Site { node, identity, tokens: [metrics_token(&token), token] }))
 }
 
+/// What a request presents as `Authorization: Bearer TOKEN`.
+pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
+}
+
 impl<Node: Observed> Site<Node> {
     fn caller(&self, headers: &HeaderMap) -> Caller {
-        let Some(value) = headers.get(header::AUTHORIZATION) else { return Caller::Anonymous };
-        let is_right = |(scheme, presented): (&str, &str)| {
-            scheme.eq_ignore_ascii_case("bearer")
-                && self.tokens.iter().any(|token| token.admits(presented.trim().as_bytes()))
-        };
-        let credentials = value.to_str().ok().and_then(|value| value.split_once(' '));
-        if credentials.is_some_and(is_right) { Caller::Trusted } else { Caller::Mistaken }
+        if !headers.contains_key(header::AUTHORIZATION) {
+            return Caller::Anonymous;
+        }
+        let is_right =
+            |presented: &str| self.tokens.iter().any(|token| token.admits(presented.as_bytes()));
+        if bearer(headers).is_some_and(is_right) { Caller::Trusted } else { Caller::Mistaken }
     }
 
     async fn readiness(&self) -> Result<(), String> {

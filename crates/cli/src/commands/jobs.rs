@@ -12,7 +12,6 @@ use super::{
     interrupt::{self, Interrupt},
     output::{self, Format, note},
     progress::Bar,
-    views::job_state,
 };
 
 #[derive(clap::Args, Debug)]
@@ -91,7 +90,7 @@ async fn watch(client: &Client, job: JobId, format: Format) -> Result<()> {
 
 fn logs(job: &JobInfo, format: Format) -> Result<()> {
     let JobState::Failed(failure) = &job.state else {
-        let state = job_state(&job.state);
+        let state = job.state.name();
         note(format_args!("No task of job {} has failed (its state: {state}).", job.id));
         let nothing = json!({ "error": null, "stderr": null });
         return if format.json { output::print(nothing) } else { Ok(()) };

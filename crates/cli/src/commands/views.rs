@@ -180,7 +180,7 @@ impl View for JobInfo {
         json!({
             "id": self.id,
             "name": self.name,
-            "state": job_state(&self.state),
+            "state": self.state.name(),
             "elapsed_s": self.elapsed.as_secs_f64(),
             "tasks": self.tasks,
             "tasks_saved": self.tasks_saved,
@@ -194,7 +194,7 @@ impl View for JobInfo {
     fn text(&self) -> String {
         let mut lines = vec![
             ("job", format!("{} ({})", self.id, self.name)),
-            ("state", job_state(&self.state).to_owned()),
+            ("state", self.state.name().to_owned()),
             ("elapsed", time(self.elapsed)),
             ("saved", format!("{}/{} tasks", self.tasks_saved, self.tasks)),
         ];
@@ -209,16 +209,6 @@ impl View for JobInfo {
     }
 }
 
-pub(crate) fn job_state(state: &JobState) -> &'static str {
-    match state {
-        JobState::Queued => "queued",
-        JobState::Running => "running",
-        JobState::Succeeded => "succeeded",
-        JobState::Failed(_) => "failed",
-        JobState::Cancelled => "cancelled",
-    }
-}
-
 impl View for Vec<JobInfo> {
     fn json(&self) -> Value {
         self.iter().map(View::json).collect()
@@ -229,7 +219,7 @@ impl View for Vec<JobInfo> {
             [
                 job.id.to_string(),
                 job.name.clone(),
-                job_state(&job.state).to_owned(),
+                job.state.name().to_owned(),
                 format!("{}/{}", job.tasks_saved, job.tasks),
                 time(job.elapsed),
                 list(&job.waiting_for),

@@ -170,6 +170,17 @@ pub enum JobState {
 }
 
 impl JobState {
+    /// The word for it, which scripts depend on.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Queued => "queued",
+            Self::Running => "running",
+            Self::Succeeded => "succeeded",
+            Self::Failed(_) => "failed",
+            Self::Cancelled => "cancelled",
+        }
+    }
+
     /// Whether the job has ended.
     pub fn is_final(&self) -> bool {
         !matches!(self, Self::Queued | Self::Running)
