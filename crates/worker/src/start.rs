@@ -11,7 +11,6 @@ use anyhow::{Context, bail, ensure};
 use regrow_core::Peer;
 use regrow_proto::{Tls, Token};
 use regrow_web::HttpPort;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     net::{TcpListener, UnixListener},
     runtime::{Builder, Runtime},
@@ -46,8 +45,6 @@ pub fn run(mut config: Config, http: HttpPort) -> anyhow::Result<()> {
     config.durable.url(tls.is_some())?;
     let folder = lock_folder(&mut config.dir)?;
     let tmpfs = Tmpfs::open(Mounts::enter(&config.dir, config.memory)?)?;
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     // SAFETY: no handler is installed. `sendfile` has no flag to keep a broken pipe from killing us.
     unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
 

@@ -11,7 +11,6 @@ use std::{
 use anyhow::{Context, Result};
 use regrow_core::{ByteCount, ByteRate};
 use regrow_web::HttpPort;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
@@ -197,9 +196,7 @@ fn become_node<Config: Serialize + DeserializeOwned>(
     let (observation, config): (Observation, Config) = (parse(own)?, parse(of_role)?);
     let http = observation.begin(role, &Table::try_from(&config)?)?;
 
-    // The usual soft limit of 1,024 descriptors is fewer than a large cluster has connections.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+    if let Err(error) = regrow::descriptors::raise_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     Ok((config, http))

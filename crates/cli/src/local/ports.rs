@@ -12,9 +12,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use super::plan::Node;
+use crate::descriptors;
 
 const CANDIDATES: RangeInclusive<u16> = 10_000..=u16::MAX;
 
@@ -33,7 +33,7 @@ pub(super) struct Ports {
 impl Ports {
     /// Claims the ports of an existing cluster, but for those that someone else is holding for it.
     pub(super) fn claim_all(&mut self, nodes: &[Node]) {
-        allow_descriptors();
+        let _ = descriptors::raise_limit();
         let addresses = nodes.iter().flat_map(|node| node.http.iter().chain([&node.address]));
         let ports = addresses.filter_map(|address| address.rsplit_once(':')?.1.parse().ok());
         self.claims.extend(ports.filter(|&port| port != 0).filter_map(claim));
@@ -43,7 +43,7 @@ impl Ports {
     /// one of those could take the port while its node is down.
     pub(super) fn reserve(&mut self) -> Result<u16> {
         if self.untried.is_empty() {
-            allow_descriptors();
+            let _ = descriptors::raise_limit();
             let ephemeral = ephemeral_range().unwrap_or(32_768..=60_999);
             self.untried = CANDIDATES.collect();
             self.untried.shuffle(&mut rand::rng());
@@ -55,12 +55,6 @@ impl Ports {
         self.claims.push(claim);
         Ok(port)
     }
-}
-
-/// A thousand nodes have more ports than the usual soft limit has descriptors.
-fn allow_descriptors() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 fn claim(port: u16) -> Option<UnixDatagram> {

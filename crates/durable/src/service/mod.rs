@@ -25,7 +25,6 @@ use regrow_core::ByteRate;
 use regrow_proto::{Tls, Token, http::Port};
 use regrow_s3::{errors, limits};
 use regrow_web::{HttpPort, RequestTimer};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::{
     HttpError, HttpResponse, S3Error, S3Result,
     auth::SimpleAuth,
@@ -98,11 +97,6 @@ pub fn run(config: Config, http: HttpPort) -> anyhow::Result<()> {
 }
 
 async fn serve(config: Config, http: HttpPort) -> anyhow::Result<()> {
-    // Each connection takes up to three descriptors, and the usual soft limit is 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
     let service = Service::bind(&config).await?;
     tracing::info!(address = %service.address(), rate = %config.rate, "the durable service is ready");
     let gauges = service.gauges.clone();
