@@ -4,20 +4,16 @@
 //! loses them, so the counts are read before and after all else: an object whose count is the same
 //! both times did not change, and one that is still counted must have been in storage all along.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    env,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, future::ready};
-use regrow::local::Cluster;
 use regrow_client::{Client, Config};
 use regrow_core::{ObjectId, RecordedCheckpoint, StorageMark};
 use regrow_durable::{Checkpoints, Target};
 use serde_json::json;
 
-use super::{exit::BadUsage, output::Format, roles::StorageFlags};
+use super::{cluster::open_local, exit::BadUsage, output::Format, storage::StorageFlags};
 
 const VERIFIED_AT_ONCE: usize = 8;
 const PROBLEMS_SHOWN_MAX: usize = 100;
@@ -74,13 +70,9 @@ impl Check {
     }
 
     fn target(&self, config: &Config) -> Result<Target> {
-        let StorageFlags { endpoint, bucket, region, access_key, secret_key_file } =
-            self.storage.clone();
-        match (endpoint, &config.cluster_dir) {
-            (Some(endpoint), _) => {
-                Ok(Target { endpoint, bucket, region, access_key, secret_key_file })
-            }
-            (None, Some(dir)) => Ok(Cluster::open(&env::current_exe()?, dir)?.storage()),
+        match (self.storage.target(), &config.cluster_dir) {
+            (Some(target), _) => Ok(target),
+            (None, Some(dir)) => Ok(open_local(dir)?.storage()),
             (None, None) => Err(BadUsage("give the --durable-endpoint".to_owned()).into()),
         }
     }

@@ -17,7 +17,7 @@ use super::{
     interrupt::{self, Interrupt},
     output::{self, note},
     python,
-    roles::StorageFlags,
+    storage::StorageFlags,
 };
 
 #[derive(clap::Args, Debug)]
@@ -170,12 +170,11 @@ impl Up {
     }
 
     fn outside_storage(&self) -> Result<Option<Target>> {
-        let StorageFlags { endpoint, bucket, region, access_key, secret_key_file } =
-            self.storage.clone();
-        let secret_key_file = secret_key_file.map(std::path::absolute).transpose()?;
-        match endpoint {
-            Some(endpoint) => {
-                Ok(Some(Target { endpoint, bucket, region, access_key, secret_key_file }))
+        match self.storage.target() {
+            Some(target) => {
+                let secret_key_file =
+                    target.secret_key_file.map(std::path::absolute).transpose()?;
+                Ok(Some(Target { secret_key_file, ..target }))
             }
             None if self.storage == StorageFlags::default() => Ok(None),
             None => Err(BadUsage("outside storage needs a --durable-endpoint".to_owned()).into()),

@@ -1,7 +1,5 @@
 //! `dashboard`, which prints a link that signs in, and the dashboard's place in a coordinator.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use regrow_client::{Client, Config, Token};
@@ -10,9 +8,8 @@ use regrow_proto::Tls;
 use regrow_web::HttpPort;
 use serde_json::json;
 
-use super::output::Format;
+use super::{DESCRIBE_PATIENCE, output::Format};
 
-const DESCRIBE_PATIENCE: Duration = Duration::from_secs(2);
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'.');
 
 /// It needs no leader, since the dashboard is one way to see why there is none.
@@ -40,7 +37,7 @@ pub(crate) async fn print_link(format: Format) -> Result<()> {
 
 /// The dashboard's address, on a coordinator whose HTTP port is `http`.
 pub(crate) fn url(http: &str, has_tls: bool) -> String {
-    format!("{}://{http}/", if has_tls { "https" } else { "http" })
+    format!("{}://{http}/", regrow_proto::http::scheme(has_tls))
 }
 
 /// Adds the dashboard to a coordinator's HTTP port, if it has one.

@@ -1,7 +1,5 @@
 //! `members`: changing who a cluster's coordinators are, and overriding rule 9.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use regrow_client::{Client, Config};
 use regrow_core::ErrorKind;
@@ -9,12 +7,11 @@ use regrow_proto::admin::AdminRequest;
 use serde_json::json;
 
 use super::{
+    DESCRIBE_PATIENCE,
     cluster::open_local,
     exit::BadUsage,
     output::{self, Format},
 };
-
-const DESCRIBE_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand, Debug)]
 pub(crate) enum Command {

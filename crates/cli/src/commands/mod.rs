@@ -20,6 +20,7 @@ mod python;
 mod recipes;
 mod roles;
 mod status;
+mod storage;
 mod tokens;
 mod views;
 
@@ -29,6 +30,9 @@ use anyhow::Result;
 use regrow_client::{Client, Config, Patience};
 
 use output::Format;
+
+/// How long a command that needs no leader waits for one node to say what it is.
+const DESCRIBE_PATIENCE: Duration = Duration::from_secs(2);
 
 const OVERVIEW: &str = "\
 A first pipeline:

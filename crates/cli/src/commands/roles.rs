@@ -14,7 +14,7 @@ use regrow_web::HttpPort;
 use serde::{Serialize, de::DeserializeOwned};
 use toml::{Table, Value};
 
-use super::{exit::BadUsage, observation::Observation};
+use super::{exit::BadUsage, observation::Observation, storage::StorageFlags};
 use crate::slice::{self, Scope};
 
 /// The keys whose relative paths start at the folder of the file that holds them.
@@ -96,26 +96,6 @@ pub(crate) struct Worker {
     runtime: Option<Vec<PathBuf>>,
     #[command(flatten, next_help_heading = "Durable storage (in the file: the table [durable])")]
     durable: StorageFlags,
-}
-
-/// Where durable storage is.
-#[derive(clap::Args, Clone, Debug, Default, PartialEq, Serialize)]
-pub(crate) struct StorageFlags {
-    /// The URL of an S3 endpoint
-    #[arg(long = "durable-endpoint", visible_alias = "durable", value_name = "URL")]
-    pub(crate) endpoint: Option<String>,
-    /// The bucket, which must exist [default: regrow]
-    #[arg(long = "durable-bucket", value_name = "NAME")]
-    pub(crate) bucket: Option<String>,
-    /// The region that requests are signed for
-    #[arg(long = "durable-region", value_name = "NAME")]
-    pub(crate) region: Option<String>,
-    /// The access key [default: regrow]
-    #[arg(long = "durable-access-key", value_name = "KEY")]
-    pub(crate) access_key: Option<String>,
-    /// A file that holds the secret key [default: the cluster's token is the key]
-    #[arg(long = "durable-secret-key-file", value_name = "FILE")]
-    pub(crate) secret_key_file: Option<PathBuf>,
 }
 
 #[derive(clap::Args, Debug, Serialize)]

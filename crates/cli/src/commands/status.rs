@@ -16,11 +16,11 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use super::{
+    DESCRIBE_PATIENCE,
     cluster::open_local,
     output::{self, Format},
 };
 
-const DESCRIBE_PATIENCE: Duration = Duration::from_secs(2);
 const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// One line of the list of nodes. A coordinator that does not answer is known by its address alone.

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use regrow_client::{Client, Config, Token};
 use regrow_core::{Right, Scope, TokenId, TokenInfo, TokenState, WallTime};
+use regrow_proto::tls::CA_FILE;
 use serde_json::{Value, json};
 
 use super::output::{self, Format};
@@ -139,7 +140,7 @@ fn write_client_config(token: &Token, file: &Path) -> Result<()> {
     Config { token_file: name(&token_file), tls, cluster_dir: None, ..own.clone() }.write(&file)?;
     if let Some(tls) = own.tls {
         // A folder may hold a node's key as well.
-        std::fs::copy(if tls.is_dir() { tls.join("ca.pem") } else { tls }, authority)?;
+        std::fs::copy(if tls.is_dir() { tls.join(CA_FILE) } else { tls }, authority)?;
     }
     write_token(token, &token_file)
 }
