@@ -1,7 +1,7 @@
 //! The checkpoint format, and the throttled S3 service.
 //!
 //! [`Checkpoints`] writes and reads checkpoints at any S3 endpoint. [`service`] is the endpoint
-//! that comes with regrow. Neither knows the other, and neither decides what is checkpointed.
+//! that comes with regrow. Neither needs the other, and neither decides what is checkpointed.
 
 mod checkpoint;
 pub mod service;

@@ -5,11 +5,11 @@
 
 mod access;
 mod errors;
-mod gauges;
 mod http;
 mod intake;
 mod linger;
 mod listing;
+mod metrics;
 mod multipart;
 mod names;
 mod operations;
@@ -30,7 +30,7 @@ use tokio::sync::Semaphore;
 
 use self::{
     access::{Callers, Keys, Screen},
-    gauges::Gauges,
+    metrics::Gauges,
     multipart::Multipart,
     operations::{Operations, TRANSFERS_MAX},
     staging::Staging,

@@ -50,10 +50,9 @@
 //!    execution. Set [`Spec::restored_runtime`] to that. Any number of slots can share the folder,
 //!    and each keeps a launcher for it, so keep it under the manifest's hash. A rerun's own
 //!    `Exit::runtime` is of no use.
-//! 5. **Try an untried recipe** after its first task succeeds and before anything is saved: call
-//!    [`trial`] with a closure that empties a second outputs folder and the scratch folder, runs the
-//!    same spec there with the pins that it is given, and returns the status and the outputs'
-//!    digests. Keep the first run's outputs. A [`Refusal`]'s text is the message for the user.
+//! 5. **Try an untried recipe** after a first run succeeds and before anything is saved: call [`trial`]
+//!    with that run's result, and a closure that runs the same spec in emptied folders with the pins
+//!    that it is given, and returns its result. A [`Refusal`]'s text is the message for the user.
 //!
 //! `tests/pinned.rs` and `tests/corpus.rs` do all of this, and `docs/sandbox.md` has the limits.
 

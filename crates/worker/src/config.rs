@@ -21,8 +21,8 @@ pub struct Config {
     /// The `host:port` at which others reach the data port. If absent: the address bound.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advertise: Option<String>,
-    /// The worker's own folder, for its socket and its cache of programs. It may be emptied at
-    /// any time that the worker is not running.
+    /// The worker's own folder, for its socket and its caches of programs and runtimes. It may be
+    /// emptied at any time that the worker is not running.
     pub dir: PathBuf,
     /// The file that holds the cluster's token.
     pub token_file: PathBuf,
@@ -59,12 +59,12 @@ impl Config {
     }
 
     /// The `memory` of a worker that does not set it.
-    pub fn default_memory() -> ByteCount {
+    fn default_memory() -> ByteCount {
         ByteCount::gib(1)
     }
 
     /// The `slots` of a worker that does not set them.
-    pub fn default_slots() -> u32 {
+    fn default_slots() -> u32 {
         1
     }
 }

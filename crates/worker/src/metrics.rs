@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use regrow_core::Outcome;
+use regrow_core::{ByteCount, Outcome};
 use regrow_proto::data::DataRequest;
 use regrow_web::{DiskSpace, Observed, Sheet};
 
@@ -59,7 +59,7 @@ impl Activity {
         self.attempts[at].fetch_add(1, Relaxed);
     }
 
-    pub(crate) fn on_served(&self, way: Way, bytes: u64) {
+    pub(crate) fn on_served(&self, way: Way, ByteCount(bytes): ByteCount) {
         self.bytes_served[way as usize].fetch_add(bytes, Relaxed);
     }
 }

@@ -220,7 +220,7 @@ fn http_client(endpoint: &str, target: &Target, tls: Option<&Tls>) -> Result<Htt
     let authorities = tls.iter().flat_map(|tls| tls.authorities());
     let authorities = authorities.map(Certificate::from_der).collect::<Result<Vec<_>, _>>()?;
     // Only the bundled service takes the cluster's token for its secret key.
-    let client = match tls.is_some() && target.secret_key_file.is_none() {
+    let client = match tls.is_some() && target.is_bundled() {
         true => client.tls_certs_only(authorities).no_proxy(),
         false => client.tls_certs_merge(authorities),
     };

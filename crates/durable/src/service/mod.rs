@@ -42,7 +42,7 @@ use self::{
 };
 
 /// The access key. The secret key is the cluster's token.
-pub const ACCESS_KEY: &str = "regrow";
+pub const ACCESS_KEY: &str = Token::CLUSTER_ACCESS_KEY;
 
 /// The bucket that is there from the start.
 pub const BUCKET: &str = "regrow";

@@ -3,6 +3,7 @@
 //! Both are part of every recipe's meaning: a change here changes what old lineage rebuilds.
 
 use regrow_core::TaskSpec;
+use regrow_sandbox::{INPUTS, OUTPUTS};
 
 /// The name in `/in` of a task's `position`th file from its stage's `input`th input.
 pub(super) fn input_name(input: usize, position: usize) -> String {
@@ -41,9 +42,9 @@ fn expand_word(spec: &TaskSpec, word: &str) -> Vec<String> {
 fn leading_placeholder<'a>(spec: &TaskSpec, text: &'a str) -> Option<(Vec<String>, &'a str)> {
     let (name, after) = text.strip_prefix('{')?.split_once('}')?;
     let input_paths = |input: usize| {
-        (0..spec.inputs[input].len()).map(move |at| format!("/in/{}", input_name(input, at)))
+        (0..spec.inputs[input].len()).map(move |at| format!("{INPUTS}/{}", input_name(input, at)))
     };
-    let output_path = |output| format!("/out/{}", output_name(output));
+    let output_path = |output| format!("{OUTPUTS}/{}", output_name(output));
     let values = match name.split_at(name.find(|c: char| c.is_ascii_digit()).unwrap_or(name.len()))
     {
         ("task", "") => vec![spec.attempt.task.index.to_string()],

@@ -6,12 +6,12 @@
 use std::{collections::HashMap, io, sync::Arc};
 
 use parking_lot::Mutex;
-use regrow_core::{ErrorKind, FileRef, Peer, Result};
+use regrow_core::{ByteCount, ErrorKind, FileRef, Peer, Result};
 use regrow_proto::data::DataReply;
 use tokio::{sync::watch, time::timeout};
 
 use super::{Connection, STALL_DEADLINE, Server, Socket};
-use crate::fetch::Progress;
+use crate::{fetch::Progress, metrics::Way};
 
 /// One would make a chain, as slow as its slowest link and as long as there are fetchers.
 const RECIPIENTS_MAX: usize = 2;
@@ -77,7 +77,7 @@ impl Server {
         while sent < file.content.size.0 {
             let landed = next(&mut progress, |now| (now.landed > sent).then_some(now.landed)).await;
             let landed = landed.ok_or(io::ErrorKind::UnexpectedEof)?;
-            self.worker.activity.on_served(crate::metrics::Way::Sent, landed - sent);
+            self.worker.activity.on_served(Way::Sent, ByteCount(landed - sent));
             caller.send_range(&opened, sent..landed).await?;
             sent = landed;
         }

@@ -52,12 +52,10 @@ pub(crate) struct Server {
 }
 
 /// One caller.
-struct Connection<S>(BufReader<S>, Replied);
-
-/// Whether the last reply was a success.
-#[derive(Default)]
-struct Replied {
-    is_ok: bool,
+struct Connection<S> {
+    socket: BufReader<S>,
+    /// Whether the last reply was a success.
+    has_replied_ok: bool,
 }
 
 impl Server {
@@ -85,10 +83,8 @@ impl Server {
             let server = self.clone();
             tokio::spawn(async move {
                 let Ok(socket) = handshake.await else { return };
-                let mut caller = Connection(
-                    BufReader::with_capacity(REQUEST_BUFFER_BYTES, socket),
-                    Replied::default(),
-                );
+                let socket = BufReader::with_capacity(REQUEST_BUFFER_BYTES, socket);
+                let mut caller = Connection { socket, has_replied_ok: false };
                 if let Err(error) = server.converse(&mut caller).await {
                     tracing::trace!(%error, "a data connection ended");
                 }
@@ -98,14 +94,15 @@ impl Server {
     }
 
     async fn converse<S: Socket>(&self, caller: &mut Connection<S>) -> io::Result<()> {
-        let greeting = timeout(GREETING_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX));
+        let greeting =
+            timeout(GREETING_DEADLINE, read_frame(&mut caller.socket, REQUEST_BYTES_MAX));
         let who = match self.check(&greeting.await??) {
             Ok(who) => who,
             Err(error) => return caller.turn_away(error).await,
         };
         loop {
             let request =
-                timeout(IDLE_DEADLINE, read_frame(&mut caller.0, REQUEST_BYTES_MAX)).await??;
+                timeout(IDLE_DEADLINE, read_frame(&mut caller.socket, REQUEST_BYTES_MAX)).await??;
             let timer = RequestTimer::start(crate::metrics::kind_of(&request));
             if let Err(error) = self.clear_request(who, &request).await {
                 timer.finish(false);
@@ -130,7 +127,7 @@ impl Server {
                     }
                 }
             }
-            timer.finish(caller.1.is_ok);
+            timer.finish(caller.has_replied_ok);
         }
     }
 
@@ -157,15 +154,15 @@ impl Server {
 
 impl<S: Socket> Connection<S> {
     async fn reply(&mut self, reply: Result<DataReply>) -> io::Result<()> {
-        self.1.is_ok = reply.is_ok();
-        timeout(STALL_DEADLINE, write_frame(&mut self.0, &reply)).await?
+        self.has_replied_ok = reply.is_ok();
+        timeout(STALL_DEADLINE, write_frame(&mut self.socket, &reply)).await?
     }
 
     /// Sends an error and ends the connection. What the caller still sends is read for a moment,
     /// because closing with unread bytes resets the connection and may lose the error.
     async fn turn_away(&mut self, error: regrow_core::Error) -> io::Result<()> {
         self.reply(Err(error)).await?;
-        self.0.shutdown().await?;
-        timeout(LINGER, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await?.map(drop)
+        self.socket.shutdown().await?;
+        timeout(LINGER, tokio::io::copy(&mut self.socket, &mut tokio::io::sink())).await?.map(drop)
     }
 }

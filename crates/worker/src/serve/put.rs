@@ -41,7 +41,7 @@ impl Server {
                 hasher.as_mut().map(|hasher| hasher.update(&piece));
                 writer.write(piece).await?;
             }
-            let declared = within_deadline(read_frame(&mut caller.0, REQUEST_BYTES_MAX));
+            let declared = within_deadline(read_frame(&mut caller.socket, REQUEST_BYTES_MAX));
             let content = declared.await.map_err(broken)?;
             if hasher.map(|hasher| *hasher.finalize().as_bytes()) != promised.map(|hash| hash.0) {
                 let why = format!("the bytes of file {id} do not have the hash that names them");
@@ -66,14 +66,14 @@ impl Server {
 
 impl<S: Socket> Connection<S> {
     async fn next_piece(&mut self) -> io::Result<Option<Bytes>> {
-        let length = self.0.read_u32().await? as usize;
+        let length = self.socket.read_u32().await? as usize;
         if length > PIECE_BYTES_MAX {
             let why = format!("a piece of {length} bytes is over the limit of {PIECE_BYTES_MAX}");
             return Err(io::Error::new(io::ErrorKind::InvalidData, why));
         }
         let mut piece = Vec::with_capacity(length).limit(length);
         while piece.has_remaining_mut() {
-            if self.0.read_buf(&mut piece).await? == 0 {
+            if self.socket.read_buf(&mut piece).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }

@@ -3,7 +3,7 @@
 use std::{fs::File, io, ops::Range, sync::Arc};
 
 use futures::StreamExt;
-use regrow_core::{CHUNK_SIZE, Checkpoint, ChunkDigests, ErrorKind, FileRef, Result};
+use regrow_core::{ByteCount, CHUNK_SIZE, Checkpoint, ChunkDigests, ErrorKind, FileRef, Result};
 use regrow_proto::data::DataReply;
 
 use super::{Connection, Server, Socket};
@@ -29,7 +29,7 @@ impl Server {
                 caller.reply(Ok(chunks_reply(&digests, with_digests))).await?;
                 let offset = |chunk: u64| (chunk * CHUNK_SIZE as u64).min(size);
                 let bytes = offset(chunks.start)..offset(chunks.end);
-                self.worker.activity.on_served(Way::Sent, bytes.end - bytes.start);
+                self.worker.activity.on_served(Way::Sent, ByteCount(bytes.end - bytes.start));
                 caller.send_range(&opened, bytes).await
             }
             (Err(_), Some(checkpoint)) => {
@@ -51,7 +51,7 @@ impl Server {
         match self.open(file) {
             Ok((opened, digests)) => {
                 caller.reply(Ok(DataReply::Descriptor((*digests).clone()))).await?;
-                self.worker.activity.on_served(Way::Mapped, file.content.size.0);
+                self.worker.activity.on_served(Way::Mapped, file.content.size);
                 caller.send_descriptor(&opened).await
             }
             Err(error) => caller.reply(Err(error)).await,
@@ -90,7 +90,7 @@ impl Server {
         let mut chunks = reader.read_chunks(chunks);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk.map_err(io::Error::other)?;
-            self.worker.activity.on_served(Way::Relayed, chunk.len() as u64);
+            self.worker.activity.on_served(Way::Relayed, ByteCount(chunk.len() as u64));
             caller.send(&chunk).await?;
         }
         Ok(())

@@ -105,13 +105,13 @@ impl Plain for UnixStream {
 
 impl<S: Socket> Connection<S> {
     pub(super) async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
-        timeout(STALL_DEADLINE, self.0.write_all(bytes)).await??;
-        timeout(STALL_DEADLINE, self.0.flush()).await?
+        timeout(STALL_DEADLINE, self.socket.write_all(bytes)).await??;
+        timeout(STALL_DEADLINE, self.socket.flush()).await?
     }
 
     /// Sends these bytes of `file`, without copying them unless they have to be encrypted.
     pub(super) async fn send_range(&mut self, file: &File, bytes: Range<u64>) -> io::Result<()> {
-        if let Some(socket) = self.0.get_ref().plain() {
+        if let Some(socket) = self.socket.get_ref().plain() {
             return send_without_copy(socket, file, bytes).await;
         }
         let mut buffer = vec![0; (bytes.end - bytes.start).min(COPY_BYTES_MAX) as usize];
@@ -125,7 +125,7 @@ impl<S: Socket> Connection<S> {
 
     /// Sends one byte that carries `file`.
     pub(super) async fn send_descriptor(&self, file: &File) -> io::Result<()> {
-        let socket = self.0.get_ref().plain().ok_or(io::ErrorKind::Unsupported)?;
+        let socket = self.socket.get_ref().plain().ok_or(io::ErrorKind::Unsupported)?;
         let send = || {
             let descriptors = [file.as_fd()];
             let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
