@@ -45,7 +45,7 @@
 //!    Then store the [`manifest`](RuntimeUse::manifest), in postcard, and record its hash with the
 //!    task. `RuntimeUse` and [`OpenedFile`] are both keys for caches, so that the usual task costs one
 //!    look-up. If `read` fails, the host changed under the task: run it again.
-//! 4. **For a rerun**, fetch the manifest and its [`contents`](RuntimeManifest::contents), and
+//! 4. **For a rerun**, fetch the manifest and
 //!    [`restore`](RuntimeManifest::restore) it into a new folder on a file system that allows
 //!    execution. Set [`Spec::restored_runtime`] to that. Any number of slots can share the folder,
 //!    and each keeps a launcher for it, so keep it under the manifest's hash. A rerun's own

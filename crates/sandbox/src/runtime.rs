@@ -5,7 +5,7 @@
 //! lists the same names, whatever has been installed since.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ffi::OsString,
     fs::{self, File, Permissions},
     io,
@@ -153,17 +153,9 @@ impl RuntimeUse {
 }
 
 impl RuntimeManifest {
-    /// The contents that [`Self::restore`] will ask for.
-    pub fn contents(&self) -> BTreeSet<ContentHash> {
-        let contents = self.entries.values().filter_map(|entry| match entry {
-            Entry::File { contents, .. } => *contents,
-            _ => None,
-        });
-        contents.collect()
-    }
-
     /// Creates `folder` for [`crate::Spec::restored_runtime`]. `write` puts the bytes with a given
-    /// hash, which the run saw at a given path, into an empty file. Files that were only looked at take no room.
+    /// hash, which the run saw at a given path, into an empty file. Files that were only
+    /// looked at take no room.
     pub fn restore(
         &self,
         folder: &Path,

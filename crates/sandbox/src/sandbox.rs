@@ -3,7 +3,7 @@
 use std::{
     io,
     os::{
-        fd::{AsFd, BorrowedFd, OwnedFd},
+        fd::OwnedFd,
         unix::{net::UnixStream, process::CommandExt},
     },
     path::{Component, Path, PathBuf},
@@ -107,8 +107,6 @@ impl Sandbox {
 }
 
 /// A task that has been started. Dropping it kills the task and waits until it is gone.
-///
-/// Its descriptor becomes readable when the task has ended, or wants room.
 #[derive(Debug)]
 pub struct Running<'sandbox> {
     launcher: &'sandbox mut Launcher,
@@ -178,12 +176,6 @@ impl Running<'_> {
     fn tell(&self, request: &Request) {
         // A launcher that is gone has taken its task along, and waiting reports that.
         let _ = wire::send(&self.launcher.socket, request);
-    }
-}
-
-impl AsFd for Running<'_> {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.launcher.socket.as_fd()
     }
 }
 

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Exit, Spec};
 
-const LONGEST_MESSAGE_BYTES: usize = 64 << 20;
+const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
 /// The part of a [`Spec`] that decides the root folder. It is a launcher's first message, and the
 /// launcher then serves only specs of this shape.
@@ -53,7 +53,7 @@ pub(crate) enum News {
 pub(crate) fn send(socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {
     let mut frame = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
     let length = frame.len() - 4;
-    if length > LONGEST_MESSAGE_BYTES {
+    if length > MESSAGE_BYTES_MAX {
         return Err(io::Error::other("a message to or from the launcher is too long"));
     }
     frame[..4].copy_from_slice(&(length as u32).to_le_bytes());
@@ -68,7 +68,7 @@ pub(crate) fn receive<T: DeserializeOwned>(mut socket: &UnixStream) -> io::Resul
     let mut length = [0; 4];
     socket.read_exact(&mut length)?;
     let length = u32::from_le_bytes(length) as usize;
-    if length > LONGEST_MESSAGE_BYTES {
+    if length > MESSAGE_BYTES_MAX {
         return Err(io::Error::other("a message to or from the launcher is too long"));
     }
     let mut body = vec![0; length];

@@ -16,7 +16,7 @@ use super::{
 use crate::{launcher::outside, runtime::Version};
 
 /// A script's interpreter may be a script. This is the kernel's own bound, and one for the loader.
-const LONGEST_INTERPRETER_CHAIN: usize = 6;
+const INTERPRETERS_MAX: usize = 6;
 /// Enough for a signal frame on any processor, so that programs size their stacks alike.
 const SIGNAL_STACK_BYTES: u64 = 12 << 10;
 const AT_MINSIGSTKSZ: u64 = 51;
@@ -46,7 +46,7 @@ impl Tracer<'_, '_> {
         let process = self.schedule.current_process();
         let mut found = self.find(call, Place::path(call.arguments[0]))?;
         let mut is_interpreter = false;
-        for _ in 0..LONGEST_INTERPRETER_CHAIN {
+        for _ in 0..INTERPRETERS_MAX {
             self.lookup.note_opened(&found);
             let is_file = found.stat.st_mode & libc::S_IFMT == libc::S_IFREG;
             let path = found.path.as_ref().filter(|_| is_file);

@@ -31,7 +31,7 @@ use crate::{Cause, INPUTS, OUTPUTS, PROGRAM, SCRATCH, launcher::outside};
 /// Programs size their buffers by this.
 const BLOCK_BYTES: i64 = 64 << 10;
 const LISTINGS_KEPT: usize = 1024;
-const LONGEST_LISTING_REPLY_BYTES: u64 = 1 << 20;
+const LISTING_REPLY_BYTES_MAX: u64 = 1 << 20;
 /// Nothing tells us when a lock is released, so a waiter tries again this often.
 const LOCK_RETRY: Duration = Duration::from_millis(1);
 
@@ -147,7 +147,7 @@ impl Tracer<'_, '_> {
             }
             self.files.listings.insert(path.clone(), listing);
         }
-        let room = u64::from(room as u32).min(LONGEST_LISTING_REPLY_BYTES) as usize;
+        let room = u64::from(room as u32).min(LISTING_REPLY_BYTES_MAX) as usize;
         let mut records = Vec::new();
         for entry in self.files.listings[&path].iter().skip(position as usize) {
             let record = entry.encode(position + 1);

@@ -23,7 +23,7 @@ use crate::{launcher::outside, runtime::Version};
 
 const LOADERS_KEPT: usize = 16;
 /// Several times that of any real loader.
-const LONGEST_CODE_BYTES: u64 = 4 << 20;
+const CODE_BYTES_MAX: u64 = 4 << 20;
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
 const CLEAR_ECX: [u8; 2] = [0x31, 0xc9];
@@ -79,7 +79,7 @@ impl Shortcuts {
         let mapped_end = end.checked_next_multiple_of(PAGE_BYTES)?;
         let follows_closely =
             |it: &Segment| it.kind == libc::PT_LOAD && (end..mapped_end).contains(&it.address);
-        if segment.file_bytes > LONGEST_CODE_BYTES
+        if segment.file_bytes > CODE_BYTES_MAX
             || segment.memory_bytes != segment.file_bytes
             || elf.segments.iter().any(follows_closely)
         {

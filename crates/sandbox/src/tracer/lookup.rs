@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// The kernel's own bound.
-const MOST_LINKS: u32 = 40;
+const LINKS_MAX: u32 = 40;
 const FOLDERS_KEPT: usize = 4096;
 
 /// How a call names a file.
@@ -183,7 +183,7 @@ impl<'root> Lookup<'root> {
             if found.kind() == FileType::Symlink && (follow || !left.is_empty()) {
                 *links += 1;
                 match found.target {
-                    _ if *links > MOST_LINKS => return Err(Errno::LOOP),
+                    _ if *links > LINKS_MAX => return Err(Errno::LOOP),
                     Some(target) => {
                         at.pop();
                         left.extend(steps(&target));

@@ -16,7 +16,7 @@ pub(super) const DEFAULT_PRIORITY: i64 = 20;
 const MEMORY_BYTES: u64 = 8 << 30;
 const RANDOM_PIECE_BYTES: u64 = 64 << 10;
 /// The most that the kernel moves in one call.
-const LONGEST_READ_BYTES: u64 = 0x7fff_f000;
+const READ_BYTES_MAX: u64 = 0x7fff_f000;
 
 /// One endless stream for the whole task. BLAKE3's output is specified, so no upgrade changes it.
 pub(super) struct Randomness(blake3::OutputReader);
@@ -34,7 +34,7 @@ impl Randomness {
 
 impl Tracer<'_, '_> {
     pub(super) fn give_random_bytes(&mut self, to: Tracee, at: u64, count: u64) -> Traced<Reply> {
-        let count = count.min(LONGEST_READ_BYTES);
+        let count = count.min(READ_BYTES_MAX);
         let mut piece = vec![0; count.min(RANDOM_PIECE_BYTES) as usize];
         for done in (0..count).step_by(RANDOM_PIECE_BYTES as usize) {
             piece.truncate((count - done) as usize);

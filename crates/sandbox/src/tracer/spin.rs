@@ -14,8 +14,8 @@ use crate::Limit;
 
 /// The first look comes after this many ticks without a trap, and then at each doubling.
 const TICKS_BEFORE_FIRST_LOOK: u32 = 32;
-const LONGEST_LOOP_INSTRUCTIONS: usize = 1000;
-const MOST_MEMORY_COMPARED_BYTES: u64 = 4 << 30;
+const LOOP_INSTRUCTIONS_MAX: usize = 1000;
+const COMPARED_BYTES_MAX: u64 = 4 << 30;
 
 /// How long the running thread has gone without a trap.
 #[derive(Default)]
@@ -73,7 +73,7 @@ impl Tracer<'_, '_> {
 
     fn run_one_lap(&mut self, thread: Tracee) -> Traced<Lap> {
         let start = thread.all_registers()?;
-        for _ in 0..LONGEST_LOOP_INSTRUCTIONS {
+        for _ in 0..LOOP_INSTRUCTIONS_MAX {
             if thread.read(thread.registers()?.rip) == Ok(SYSCALL_INSTRUCTION) {
                 break;
             }
@@ -95,7 +95,7 @@ fn memory_digest(thread: Tracee) -> Option<u64> {
     let is_writable =
         |line: &str| line.split(' ').nth(1).is_some_and(|mode| mode.starts_with("rw"));
     let ranges = thread.mappings(is_writable).ok()?;
-    if ranges.iter().map(|(start, end)| end - start).sum::<u64>() > MOST_MEMORY_COMPARED_BYTES {
+    if ranges.iter().map(|(start, end)| end - start).sum::<u64>() > COMPARED_BYTES_MAX {
         return None;
     }
     let (mut hasher, mut buffer) = (DefaultHasher::new(), vec![0u8; PIECE_BYTES as usize]);

@@ -22,7 +22,7 @@ use super::{
 use crate::launcher::filter;
 
 const PIPE_BYTES: u64 = 64 << 10;
-const MOST_POLLED: u64 = 4096;
+const POLLED_MAX: u64 = 4096;
 /// Below the stack pointer, a function may use this much without moving it.
 const RED_ZONE_BYTES: u64 = 128;
 
@@ -146,7 +146,7 @@ impl Tracer<'_, '_> {
 
     pub(super) fn poll(&mut self, call: &Call) -> Traced<Reply> {
         let [address, count, timeout, mask, ..] = call.arguments;
-        if count > MOST_POLLED {
+        if count > POLLED_MAX {
             return Err(Errno::INVAL.into());
         }
         let mut entries = vec![libc::pollfd::zeroed(); count as usize];
@@ -174,7 +174,7 @@ impl Tracer<'_, '_> {
 
     pub(super) fn select(&mut self, call: &Call) -> Traced<Reply> {
         let [count, readable, writable, urgent, timeout, mask] = call.arguments;
-        let count = u64::from(count as u32).min(MOST_POLLED) as usize;
+        let count = u64::from(count as u32).min(POLLED_MAX) as usize;
         let mut results = Vec::new();
         for (address, wanted) in [
             (readable, PollFlags::IN | PollFlags::HUP | PollFlags::ERR),
