@@ -11,7 +11,6 @@ use super::{
     interrupt::{self, Interrupt},
     mistakes,
     output::{Format, note},
-    views::job_state,
 };
 
 const CANCEL_PATIENCE: Duration = Duration::from_secs(5);
@@ -115,7 +114,7 @@ async fn run_unless_interrupted(client: &Client, job: JobSpec) -> Result<JobInfo
         _ = interrupt.arrives() => None,
     };
     match ended {
-        Some(job) => note(format_args!("Interrupted. Job {}: {}.", job.id, job_state(&job.state))),
+        Some(job) => note(format_args!("Interrupted. Job {}: {}.", job.id, job.state.name())),
         None => note("Interrupted. The task may go on: see `regrow job ls`, and `job cancel`."),
     }
     interrupt::die_of(signal)
