@@ -44,7 +44,7 @@ class Endpoint:
 
     def boto3(self, tries: int = 1, **config: Any) -> Any:
         """By default it does not retry, so that a test sees every failure."""
-        return boto3.session.Session().client(
+        client = boto3.session.Session().client(
             "s3",
             endpoint_url=self.url,
             aws_access_key_id=self.access_key,
@@ -55,6 +55,9 @@ class Endpoint:
                 retries={"total_max_attempts": tries, "mode": "standard"}, **config
             ),
         )
+        for operation in LONG_OPERATIONS:
+            client.meta.events.register(f"before-parse.s3.{operation}", note_status_sent)
+        return client
 
     def aws(self, *arguments: str | Path, stdin: bytes = b"") -> subprocess.CompletedProcess[bytes]:
         environment = {name: value for name, value in os.environ.items() if name[:4] != "AWS_"}
@@ -87,15 +90,19 @@ class Endpoint:
         return connection
 
 
+def note_status_sent(response_dict: Any, customized_response_dict: Any, **_: Any) -> None:
+    """Runs before botocore turns a 200 that ends in an error into a 500."""
+    customized_response_dict["StatusSent"] = response_dict["status_code"]
+
+
 @contextmanager
 def refused(status: int, code: str | None = None) -> Iterator[None]:
     with pytest.raises(ClientError) as caught:
         yield
     answer = caught.value.response
-    # On a slow machine these have sent a 200 before they fail, which botocore reports as a 500.
-    may_fail_late = code and caught.value.operation_name in LONG_OPERATIONS
-    statuses = (status, 500) if may_fail_late else (status,)
-    assert answer["ResponseMetadata"]["HTTPStatusCode"] in statuses, answer
+    # On a slow machine, a long operation has sent a 200 before it fails.
+    if not (code and answer.get("StatusSent") == 200):
+        assert answer["ResponseMetadata"]["HTTPStatusCode"] == status, answer
     assert code in (None, answer["Error"]["Code"]), answer
 
 
