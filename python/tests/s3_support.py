@@ -5,9 +5,8 @@ import json
 import os
 import subprocess
 import sys
-import time
 import tomllib
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,6 +20,7 @@ from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 from botocore.exceptions import ClientError
+from waiting import eventually
 
 import regrow
 
@@ -132,13 +132,6 @@ class Upload:
         return self.s3.complete_multipart_upload(
             MultipartUpload={"Parts": parts}, **self.at, **options
         )
-
-
-def eventually(holds: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 60
-    while not holds():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
 
 
 def stat(cluster: regrow.LocalCluster, path: str) -> Any:

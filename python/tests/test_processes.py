@@ -9,21 +9,17 @@ import sys
 import textwrap
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
+import waiting
 from scripts import PATIENCE_S, python
 
 import regrow
 
 SMALL = {"workers": 1, "coordinators": 1, "slots": 1}
-
-
-def eventually(condition):
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
+eventually = partial(waiting.eventually, patience_s=PATIENCE_S)
 
 
 def processes_of(folder: Path) -> list[str]:

@@ -8,13 +8,13 @@ import pickle
 import random
 import signal
 import threading
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pytest
+from waiting import eventually
 
 import regrow
 
@@ -30,16 +30,9 @@ def client(cluster: regrow.LocalCluster, request: pytest.FixtureRequest) -> regr
 @pytest.fixture
 def path(cluster: regrow.LocalCluster, bucket: str) -> Iterator[str]:
     cluster.put(f"/{bucket}/data", DATA)
-    until(lambda: cluster.stat(f"/{bucket}/data").holders)
+    eventually(lambda: cluster.stat(f"/{bucket}/data").holders)
     yield f"/{bucket}/data"
     cluster.rm(f"/{bucket}", recursive=True)
-
-
-def until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
 
 
 def address_of(view: memoryview) -> int:
@@ -65,7 +58,7 @@ def test_numpy_and_pyarrow_use_the_workers_own_memory(cluster, bucket):
     with pa.ipc.new_file(sink, table.schema) as writer:
         writer.write_table(table)
     cluster.put(f"/{bucket}/table", sink.getvalue().to_pybytes())
-    until(lambda: cluster.stat(f"/{bucket}/table").holders)
+    eventually(lambda: cluster.stat(f"/{bucket}/table").holders)
 
     view, again = cluster.read(f"/{bucket}/table"), cluster.read(f"/{bucket}/table")
     start = address_of(view)
@@ -132,7 +125,7 @@ def test_an_open_file_acts_as_one_in_memory_does(client, path):
 def test_a_buffer_keeps_its_bytes_when_its_file_is_removed_and_its_path_reused(cluster, path):
     view = cluster.read(path)
     cluster.rm(path)
-    until(lambda: is_unlinked(view))
+    eventually(lambda: is_unlinked(view))
     cluster.put(path, bytes(len(DATA)))
     assert bytes(view) == DATA
 
@@ -142,7 +135,7 @@ def test_an_open_file_never_reads_the_file_that_took_its_path(cluster, client, p
     sent = pickle.dumps(file)
     cluster.rm(path)
     cluster.put(path, bytes(len(DATA)))
-    until(lambda: is_unlinked(witness))
+    eventually(lambda: is_unlinked(witness))
     if file.is_mapped:
         assert file.read() == DATA
     else:
@@ -171,12 +164,12 @@ def test_an_open_file_and_a_buffer_work_on_both_sides_of_a_fork(client, path):
 def test_a_buffer_keeps_its_bytes_when_its_copy_is_evicted():
     with regrow.local_cluster(workers=1, coordinators=1, memory="64MiB") as cluster:
         cluster.put("/b/held", DATA)
-        until(lambda: cluster.stat("/b/held").holders)
+        eventually(lambda: cluster.stat("/b/held").holders)
         view = cluster.read("/b/held")
         for number in range(4):
             fill = ["dd", "if=/dev/zero", "of={out}", "bs=1M", "count=12"]
             cluster.command("run", "--out", f"/b/fill-{number}", "--", *fill)
-        until(lambda: is_unlinked(view))
+        eventually(lambda: is_unlinked(view))
         assert not cluster.stat("/b/held").holders
         assert bytes(view) == DATA
         assert bytes(cluster.read("/b/held")) == DATA
@@ -186,13 +179,13 @@ def test_a_buffer_keeps_its_bytes_when_its_copy_is_evicted():
 def test_a_buffer_and_an_open_file_keep_their_bytes_whatever_stops_their_worker(fault):
     with regrow.local_cluster(workers=1, coordinators=1, memory="128MiB") as cluster:
         cluster.put("/b/held", DATA)
-        until(lambda: cluster.stat("/b/held").holders)
+        eventually(lambda: cluster.stat("/b/held").holders)
         # The open file has touched none of its pages yet, so each will fault after the worker ends.
         view, file = cluster.read("/b/held"), cluster.open("/b/held")
         [worker] = [node["pid"] for node in cluster.nodes() if node["role"] == "worker"]
         os.kill(worker, fault)
         if fault != signal.SIGSTOP:
-            until(lambda: is_unlinked(view))
+            eventually(lambda: is_unlinked(view))
             cluster.kill("worker-0")
             cluster.heal()
             cluster.put("/b/other", bytes(len(DATA)))

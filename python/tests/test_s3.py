@@ -16,7 +16,8 @@ from typing import Any
 import pytest
 from boto3.s3.transfer import TransferConfig
 from botocore.exceptions import ClientError
-from s3_support import MIB, Endpoint, Upload, body, eventually, keys, refused
+from s3_support import MIB, Endpoint, Upload, body, keys, refused
+from waiting import eventually
 
 import regrow
 

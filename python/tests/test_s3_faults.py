@@ -15,7 +15,8 @@ from pathlib import Path
 
 import pytest
 from botocore.exceptions import BotoCoreError, ClientError
-from s3_support import MIB, Endpoint, Upload, body, eventually, keys, refused, save_by_lineage, stat
+from s3_support import MIB, Endpoint, Upload, body, keys, refused, save_by_lineage, stat
+from waiting import eventually
 
 import regrow
 

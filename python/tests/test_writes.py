@@ -2,12 +2,11 @@
 
 import multiprocessing
 import random
-import subprocess
-import sys
 from pathlib import Path
 
 import numpy as np
 import pytest
+from scripts import python
 
 import regrow
 
@@ -85,11 +84,6 @@ def test_any_buffer_can_be_written(cluster, bucket):
     assert cluster.read(f"/{bucket}/k") == grid.tobytes() + grid.T.tobytes() + b"abac"
 
 
-def run(script: str, *arguments: object) -> str:
-    command = [sys.executable, "-c", script, *map(str, arguments)]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
-
-
 @pytest.mark.parametrize("spool_max", [0, 1 << 30])
 def test_a_large_file_is_written_in_little_memory(cluster, bucket, spool_max):
     script = """
@@ -99,7 +93,7 @@ with regrow.Writer(regrow.Client(), sys.argv[1], spool_max=int(sys.argv[2])) as 
         file.write(bytes(1 << 20))
 print(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
 """
-    assert int(run(script, f"/{bucket}/k", spool_max)) * 1024 < 100 * MIB
+    assert int(python("-c", script, f"/{bucket}/k", str(spool_max))) * 1024 < 100 * MIB
     assert cluster.stat(f"/{bucket}/k").size == 200 * MIB
     cluster.rm(f"/{bucket}/k")
 
@@ -113,7 +107,7 @@ with open(sys.argv[2], "rb") as local, regrow.Client().open(sys.argv[1], "wb") a
         file.write(piece)
 """
     (tmp_path / "data").write_bytes(DATA)
-    run(script, f"/{bucket}/k", tmp_path / "data")
+    python("-c", script, f"/{bucket}/k", tmp_path / "data")
     assert bytes(cluster.read(f"/{bucket}/k")) == DATA
 
 

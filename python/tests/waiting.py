@@ -1,0 +1,15 @@
+"""Waiting for what a cluster does in its own time."""
+
+import time
+from collections.abc import Callable
+
+PATIENCE_S = 60
+
+
+def eventually(
+    has_happened: Callable[[], object], what: str = "", patience_s: float = PATIENCE_S
+) -> None:
+    deadline = time.monotonic() + patience_s
+    while not has_happened():
+        assert time.monotonic() < deadline, f"not within {patience_s} s: {what or has_happened}"
+        time.sleep(0.02)
