@@ -11,7 +11,10 @@ use regrow_proto::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::arbitrary::{arbitrary, mutate};
+use super::{
+    arbitrary::{arbitrary, mutate},
+    peers::Raw,
+};
 
 const JOB: &str = r#"
 name = "job"
@@ -68,13 +71,17 @@ pub(super) async fn wire(random: &mut SmallRng) {
     frame::<Answer>(random).await;
 }
 
-async fn frame<T: Serialize + DeserializeOwned>(random: &mut SmallRng) {
+/// Whether it parsed. It is damaged before it gets its checksum, or it would never reach the parser.
+async fn frame<T: Serialize + DeserializeOwned>(random: &mut SmallRng) -> bool {
     let mut body =
         postcard::to_stdvec(&arbitrary::<T>(random, 8)).expect("a message is plain data");
     mutate(random, &mut body);
-    let length = if random.random_ratio(1, 20) { random.random() } else { body.len() as u32 };
-    let frame = [&length.to_be_bytes(), &body[..]].concat();
-    let _ = data::read_frame::<T>(&mut &frame[..], data::REPLY_BYTES_MAX).await;
+    let mut frame = Vec::new();
+    data::write_frame(&mut frame, &Raw(body)).await.expect("memory takes any frame");
+    if random.random_ratio(1, 20) {
+        frame[..size_of::<u32>()].copy_from_slice(&random.random::<u32>().to_be_bytes());
+    }
+    data::read_frame::<T>(&mut &frame[..], data::REPLY_BYTES_MAX).await.is_ok()
 }
 
 pub(super) fn job_file(random: &mut SmallRng) {
@@ -96,10 +103,21 @@ pub(super) fn job_file(random: &mut SmallRng) {
 
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+
     use super::*;
 
     #[test]
     fn the_job_file_is_valid_before_it_is_damaged() {
         JobFile::parse(JOB, Path::new("job")).unwrap();
+    }
+
+    #[tokio::test]
+    async fn damaged_frames_get_past_the_checksum_and_some_past_the_parser() {
+        let (mut random, mut parsed) = (SmallRng::seed_from_u64(1), 0);
+        for _ in 0..1000 {
+            parsed += u32::from(frame::<DataRequest>(&mut random).await);
+        }
+        assert!((1..1000).contains(&parsed), "{parsed}");
     }
 }

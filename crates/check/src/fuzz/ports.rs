@@ -25,6 +25,15 @@ const HTTP: &[&[u8]] = &[
     b"GET /regrow/%2e%2e/a HTTP/1.1\r\nHost: a\r\nAuthorization: AWS4-HMAC-SHA256 Credential=a\r\n\r\n",
 ];
 
+/// What can be damaged in a call to a data port.
+#[derive(PartialEq)]
+enum Part {
+    Greeting,
+    Request,
+    /// Any of its bytes, with the lengths and checksums.
+    Stream,
+}
+
 /// `known` is a file that the cluster holds.
 pub(crate) async fn attack_port(
     address: String,
@@ -33,13 +42,11 @@ pub(crate) async fn attack_port(
     mut random: SmallRng,
 ) {
     for _ in 0..CONNECTIONS {
-        let mut bytes = match random.random_ratio(1, 3) {
-            true => HTTP.choose(&mut random).map(|request| request.to_vec()).unwrap_or_default(),
-            false => data_request(&mut random, token, known).await,
+        let is_damaged = random.random();
+        let bytes = match random.random_ratio(1, 3) {
+            true => http_request(&mut random, is_damaged),
+            false => data_request(&mut random, token, known, is_damaged).await,
         };
-        if random.random() {
-            mutate(&mut random, &mut bytes);
-        }
         let exchange = async {
             let mut stream = TcpStream::connect(&address).await?;
             stream.write_all(&bytes).await?;
@@ -50,11 +57,19 @@ pub(crate) async fn attack_port(
     }
 }
 
-/// Some messages are damaged before they get their checksum, so that the damage reaches the parser.
-async fn frame(random: &mut SmallRng, message: &impl Serialize) -> Vec<u8> {
+fn http_request(random: &mut SmallRng, is_damaged: bool) -> Vec<u8> {
+    let mut bytes = HTTP.choose(random).map(|request| request.to_vec()).unwrap_or_default();
+    if is_damaged {
+        mutate(random, &mut bytes);
+    }
+    bytes
+}
+
+/// A message is damaged before it gets its checksum, so that the damage reaches the parser.
+async fn frame(random: &mut SmallRng, message: &impl Serialize, is_damaged: bool) -> Vec<u8> {
     let mut frame = Vec::new();
     let _ = write_frame(&mut frame, message).await;
-    if random.random_ratio(1, 4) {
+    if is_damaged {
         let mut damaged = frame[size_of::<u32>()..frame.len() - CHECKSUM_BYTES].to_vec();
         mutate(random, &mut damaged);
         frame.clear();
@@ -63,7 +78,12 @@ async fn frame(random: &mut SmallRng, message: &impl Serialize) -> Vec<u8> {
     frame
 }
 
-async fn data_request(random: &mut SmallRng, token: &Token, known: &Source) -> Vec<u8> {
+async fn data_request(
+    random: &mut SmallRng,
+    token: &Token,
+    known: &Source,
+    is_damaged: bool,
+) -> Vec<u8> {
     let mut request = arbitrary(random, 3);
     match &mut request {
         DataRequest::Read { file, checkpoint, .. } => {
@@ -75,10 +95,15 @@ async fn data_request(random: &mut SmallRng, token: &Token, known: &Source) -> V
         DataRequest::ReadToForward { file, .. } if random.random() => *file = known.file,
         DataRequest::ReadToForward { .. } | DataRequest::Map(_) => {}
     }
-    let mut bytes = Vec::new();
-    bytes.extend(frame(random, &Greeting { version: WIRE_VERSION, token: token.clone() }).await);
-    bytes.extend(frame(random, &request).await);
+    let parts = [Part::Greeting, Part::Request, Part::Stream];
+    let damaged = parts.choose(random).filter(|_| is_damaged);
+    let greeting = Greeting { version: WIRE_VERSION, token: token.clone() };
+    let mut bytes = frame(random, &greeting, damaged == Some(&Part::Greeting)).await;
+    bytes.extend(frame(random, &request, damaged == Some(&Part::Request)).await);
     bytes.extend(arbitrary::<u32>(random, 2).to_be_bytes());
     bytes.extend(arbitrary::<[u8; 12]>(random, 8));
+    if damaged == Some(&Part::Stream) {
+        mutate(random, &mut bytes);
+    }
     bytes
 }

@@ -81,7 +81,9 @@ async fn strangers_and_garbage_are_turned_away_and_harm_nothing() {
     let (peer, file) = (&source.holders[0], source.file);
     let stranger = Connections::new(Token::generate(), None).read(peer, Read::whole(file)).await;
     assert_eq!(stranger.err().unwrap().kind, ErrorKind::Unauthorized);
-    for garbage in [vec![0xff; 64], [&[0, 0, 0, 9][..], &[0xff; 9]].concat(), Vec::new()] {
+    let mut sealed = Vec::new();
+    write_frame(&mut sealed, &[0xff_u8; 9]).await.unwrap();
+    for garbage in [vec![0xff; 64], [&[0, 0, 0, 9][..], &[0xff; 9]].concat(), sealed, Vec::new()] {
         let mut stream = UnixStream::connect(&peer.socket).await.unwrap();
         stream.write_all(&garbage).await.unwrap();
         assert_eq!(soon(stream.read(&mut [0])).await.unwrap_or(0), 0);

@@ -249,7 +249,9 @@ fn a_holder_gets_past_a_paused_leader_and_reads_a_file_that_was_lost() {
                 output = ['/own/made']\nkeep = 'until-job-ends'\n";
     etl.submit(&format!("{made}{ENDLESS}"), "").succeeds();
     eventually("the file is saved", || etl.regrow("stat /own/made").code == Some(0));
-    let expected = site.read("/own/made");
+    let expected = (1..=500_000).flat_map(|line| format!("{line}\n").into_bytes());
+    let expected = Vec::from_iter(expected);
+    assert!(site.read("/own/made") == expected);
     assert!(!site.is_durable("/own/made"));
 
     site.cluster.restart(&site.workers()).unwrap();
