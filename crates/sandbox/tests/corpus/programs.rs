@@ -107,7 +107,7 @@ pub(crate) fn virtual_environment() -> PathBuf {
     assert!(
         folder.join("bin/python").exists(),
         "{} is no virtual environment: run `./dev test`, or set REGROW_TEST_VENV to one made by \
-         /usr/bin/python3 that has tests/corpus/requirements.txt",
+         /usr/bin/python3 that has python/requirements.txt",
         folder.display()
     );
     folder
