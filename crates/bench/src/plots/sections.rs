@@ -10,11 +10,12 @@ use super::{
 /// The name of a file of results, and what is made of its runs.
 type Section = (&'static str, fn(&[Value]) -> Vec<Panel>);
 
-pub(super) const SECTIONS: [Section; 6] = [
+pub(super) const SECTIONS: [Section; 7] = [
     ("pipelines", pipelines),
     ("rivals", rivals),
     ("tail", tail),
     ("io", io),
+    ("python", python),
     ("machines", machines),
     ("gain", gain),
 ];
@@ -124,6 +125,21 @@ fn io(runs: &[Value]) -> Vec<Panel> {
         panel("regrow over Alluxio", over_alluxio.map(|(name, bar)| named(runs, name, bar))),
         rates("GB/s with 1 client", 1),
         rates("GB/s with 8 clients", 8),
+    ]
+}
+
+fn python(runs: &[Value]) -> Vec<Panel> {
+    let reads = [("read_share", Some(AtLeast(0.8))), ("read_share_4mib", None)];
+    let tpch = [
+        ("tpch_slowdown", Some(AtMost(1.5))),
+        ("tpch_cold_slowdown", None),
+        ("tpch_rack_loss_slowdown", None),
+        ("tpch_wrong", Some(AtMost(0.0))),
+    ];
+    let row = |(name, bar)| named(runs, name, bar);
+    vec![
+        panel("Reading Arrow data, as a share of a mapped tmpfs file", reads.map(row)),
+        panel("TPC-H's time over that of plain processes, and its wrong answers", tpch.map(row)),
     ]
 }
 
