@@ -8,11 +8,9 @@ from . import _native
 from .errors import NotFound
 from .jobs import Job
 from .reader import Reader
-from .recipes import Stage
+from .recipes import LocalPath, Stage
 from .views import Entry, FileInfo, LineageStage, Status
 from .writer import Writer
-
-LocalPath = str | os.PathLike[str]
 
 
 class Client:

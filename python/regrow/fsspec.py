@@ -23,9 +23,10 @@ from fsspec.spec import AbstractFileSystem
 from fsspec.utils import isfilelike, stringify_path
 
 from . import _native
-from .client import Client, LocalPath
+from .client import Client
 from .errors import Exists, Invalid, NotFound
 from .reader import CHUNK_SIZE, Reader
+from .recipes import LocalPath
 from .writer import SPOOL_MAX, TextWriter, Writer
 
 Info = dict[str, Any]

@@ -13,10 +13,10 @@ from pathlib import Path
 from typing import Any, Self
 
 from . import _binary, _interpreter
-from .client import Client, LocalPath
+from .client import Client
 from .errors import Failed
 from .jobs import Job
-from .recipes import Stage
+from .recipes import LocalPath, Stage
 
 # The keeper starts the cluster, and takes it down when its standard input ends: when its owner
 # closes that or dies, even by SIGKILL. One process does both so that no death falls between them.

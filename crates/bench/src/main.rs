@@ -12,6 +12,7 @@ mod machines;
 mod marlow;
 mod metadata;
 mod model;
+mod mount;
 mod no_store;
 mod outcome;
 mod pipelines;

@@ -17,7 +17,7 @@ use tokio::{
 use super::{Rates, Round, Step, pattern::Check};
 use crate::{
     machine::{self, Scratch},
-    pressure::gauge::Mount,
+    mount::Mount,
     processes,
 };
 

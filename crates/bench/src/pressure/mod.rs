@@ -3,7 +3,7 @@
 //! Each scenario first runs with no store and no limit. That gives the right outputs, and the
 //! budget and the durable rate at Marlow's ratios.
 
-pub(crate) mod gauge;
+mod gauge;
 mod scenarios;
 mod workloads;
 

@@ -11,7 +11,7 @@ use crate::{
     audit::{Exposures, Reruns},
     no_store,
     outcome::percentile,
-    report,
+    report::{self, rounded},
     workload::Workload,
 };
 
@@ -66,10 +66,6 @@ impl Findings {
     fn detection_s(&self) -> Option<f64> {
         self.detection.map(|time| rounded(time.as_secs_f64()))
     }
-}
-
-fn rounded(figure: f64) -> f64 {
-    (figure * 1000.0).round() / 1000.0
 }
 
 /// The first read is that of the `rack` run, and includes detection. The reruns are the worst
