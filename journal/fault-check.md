@@ -178,3 +178,29 @@ checkpoints, 39,873 of requests and 38,539 of reports. The new `members` fuzzer 
 
 **The simulator** had no failure in 10,000 seeds on `4338979`, and the core has not changed since. **The planted bugs** were
 run again on `5a56cbf`, and all seven were caught.
+
+## Changed tests, checked by someone else
+
+Every change since `d48df29` to a test that existed then was read by someone who wrote none of them, as were three changes
+to new tests. Each had to be as strict as before.
+
+| change | verdict |
+|---|---|
+| `a_holder_gets_past_a_paused_leader_...` got a new setup, after the first hung before any fault. | The first was never committed, so only this one could be judged. It does what its name says: the file is not durable, all workers restart, and the leader is paused. But it took the right bytes from the store itself. **Tightened:** it now works them out. |
+| The worker tests' fake leader ignores `Report::Addresses`. | As strict. The report is new, no other is dropped, and `by_hand.rs` fails without it. |
+| `test_tpch.py` runs at scale 0.3, not 0.1. | Stricter. Two empty answers agree, so at 0.1 Q18 showed nothing. All seven must have rows. |
+| `refused` took a 500 with the right code from Complete and Copy. | **Looser.** botocore turns a 200 that ends in an error into a 500, but a true 500 passed too. **Tightened:** the status that was sent must be the expected one, or 200. |
+| Counts of nodes went from 7 to 8. | As strict. They are still exact, and the eighth is asserted to be the gateway. |
+| The `strangers` fuzzer no longer adds a checksum. | As strict. The codec adds it, and the run still fails if no message gets past the parser. |
+| The port fuzzer damages some messages before their checksum. | Right, but that came on top of the old damage, so whole requests fell from a half to 28%. **Tightened:** half are whole again, and the rest have one of the greeting, the request or the stream damaged. |
+| The codec's tests. | They are new, and flip every bit. No older one changed. |
+| `by_hand.rs` waits for the durable service, not the worker. | Stricter. It then wants all five nodes. All else that changed is new arguments and new tests. |
+
+**The worst was a test that had not changed.** The `wire` fuzzer made its frames by hand, with no checksum. Once data
+frames had one, every case was refused before the parser, and the fuzzer went on passing. It now seals each frame after damaging
+it, and a test fails if none parses. The garbage in the worker's `strangers_and_garbage_...` had gone the same way, and now
+has a sealed frame too.
+
+**A failure that did not come back.** `test_s3fs_treats_a_bucket_as_a_file_system` failed once under load, and its cause was not
+recorded. `7a54eea`, which lets a refused writer finish sending, came minutes later and is only a guess at it. On `90f6c51` the
+test passed 14 times of 14 on one core shared with six busy loops, and all 39 S3 tests passed twice on two cores with six.
