@@ -4,8 +4,8 @@
 //! [`verify`] holds that history against the promises. Neither knows who runs the cluster. On one
 //! machine, a [`testbed`] runs it and [`faults`] break it.
 //!
-//! This crate knows the store's documents, its client API, its configuration files and its trace
-//! files. It must not know how the store works, except in [`planted`], which checks the
+//! This crate knows the store's documents, its Rust, Python and S3 interfaces, its configuration files
+//! and its trace files. It must not know how the store works, except in [`planted`], which checks the
 //! checker, and in [`fuzz`], which calls the parsers and the core directly.
 
 pub mod blob;

@@ -48,7 +48,8 @@ fn every_test_that_the_list_of_promises_cites_exists() {
     let is_test = |word: &&str| word.matches('_').count() > 3 && !word.contains([' ', '/']);
     for name in include_str!("../../../docs/promises.md").split('`').filter(is_test) {
         let mut grep = Command::new("grep");
-        grep.args(["-rqF", &format!("fn {name}("), concat!(env!("CARGO_MANIFEST_DIR"), "/..")]);
+        grep.args(["-rqF", "-e", &format!("fn {name}("), "-e", &format!("def test_{name}(")]);
+        grep.args(["..", "../../python/tests"]).current_dir(env!("CARGO_MANIFEST_DIR"));
         assert!(grep.status().unwrap().success(), "there is no test {name}");
     }
 }
