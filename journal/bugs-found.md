@@ -344,3 +344,4 @@ truly lose its leader in an election, so that may have been the cause instead. N
 
 `regrow budget` refuses more than 1,000 years, and so does the reader of the catalog, but the request itself did not. The fuzzer
 sent a longer one, and then no leader could start. The leader now refuses it.
+Test: `a_budget_too_long_to_read_back_does_not_stop_the_next_leader`.

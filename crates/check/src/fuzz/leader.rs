@@ -258,6 +258,14 @@ mod tests {
     }
 
     #[test]
+    fn a_budget_too_long_to_read_back_does_not_stop_the_next_leader() {
+        let random = &mut SmallRng::seed_from_u64(0);
+        let mut world = World::new(random, false);
+        world.ask(Request::RaiseBudget { budget: Duration::MAX });
+        recover(&world.store, Epoch(2));
+    }
+
+    #[test]
     fn an_attempt_whose_id_was_never_issued_is_not_adopted() {
         let random = &mut SmallRng::seed_from_u64(0);
         let worker = WorkerInfo { memory: ByteCount::mib(8), ..arbitrary(random, NEVER) };
