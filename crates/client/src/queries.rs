@@ -6,6 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
 use regrow_core::{
     Activity, ClusterStatus, Entry, Explanation, FileInfo, FilePath, JobId, Lineage, LineageStage,
     ObjectId, Page, Recipe, RecipeInfo, RecordedCheckpoint, Request, Response, Result, StorageMark,
+    TableSize,
 };
 
 use crate::{
@@ -87,6 +88,20 @@ impl Client {
             async move {
                 match client.call(Request::ListObjects { after }).await? {
                     Response::Objects(page) => Ok(page),
+                    other => Err(unexpected(&other)),
+                }
+            }
+        })
+    }
+
+    /// Counts the catalog's records, in pieces that add up. It reads them all, so it is slow.
+    pub fn count_records(&self) -> BoxStream<'static, Result<TableSize>> {
+        let client = self.clone();
+        paged(move |after| {
+            let client = client.clone();
+            async move {
+                match client.call(Request::CountRecords { after }).await? {
+                    Response::Tables(page) => Ok(page),
                     other => Err(unexpected(&other)),
                 }
             }

@@ -41,6 +41,20 @@ impl<T> Key<T> {
     }
 }
 
+/// What people call the table that a key is in. Small tables on one topic share a name.
+pub(crate) fn table_name(key: &[u8]) -> &'static str {
+    match key[0] {
+        b'S' | b'G' => "stages",
+        b'N' | b'F' | b'M' | b'B' => "paths",
+        b'R' | b'r' | b'U' | b'P' | b'H' | b'Q' => "recipes",
+        b'J' | b'j' => "jobs",
+        b'O' | b'T' => "objects",
+        b'A' => "answers",
+        b'E' => "expiries",
+        _ => "cluster",
+    }
+}
+
 pub(crate) fn cluster() -> Key<ClusterRecord> {
     Key::new(b'C', &[])
 }

@@ -142,6 +142,15 @@ impl Catalog {
         self.scan_bytes(start.max(prefix.bytes.clone()), &prefix.end(), limit)
     }
 
+    /// Up to `limit` raw entries, of any table, that come after `after`.
+    pub(crate) fn scan_tables(
+        &self,
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> Vec<(Vec<u8>, Vec<u8>)> {
+        self.scan_bytes([after.unwrap_or_default(), &[0]].concat(), &[u8::MAX], limit)
+    }
+
     /// The raw entries whose keys start with `prefix`.
     pub(crate) fn scan_all<T>(&self, prefix: &Key<T>) -> Vec<(Vec<u8>, Vec<u8>)> {
         self.scan_bytes(prefix.bytes.clone(), &prefix.end(), usize::MAX)

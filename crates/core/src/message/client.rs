@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Activity, BucketInfo, ClusterStatus, Entry, Explanation, FileInfo, JobInfo, Lineage,
-    LineageStage, Listed, RecipeInfo, RecordedCheckpoint, TokenInfo,
+    LineageStage, Listed, RecipeInfo, RecordedCheckpoint, TableSize, TokenInfo,
 };
 use crate::{
     BucketName, ByteCount, Checkpoint, Content, ContentHash, Digest, FileId, FilePath, FileRef,
@@ -118,6 +118,8 @@ pub enum Request {
     Clear { holder: TokenId, access: Access },
     /// Sets the budget, unless that would lower it. Gives [`Response::Done`].
     RaiseBudget { budget: Duration },
+    /// Counts some of the catalog's records. Gives [`Response::Tables`], whose pages add up.
+    CountRecords { after: Option<String> },
 }
 
 /// What the holder of a scoped token wants of a worker.
@@ -169,6 +171,7 @@ pub enum Response {
     Token(Box<TokenInfo>),
     Tokens(Page<TokenInfo>),
     Cleared(Option<ContentHash>),
+    Tables(Page<TableSize>),
 }
 
 /// What an upload's path must name at the moment of its commit. Whatever this says, a path is

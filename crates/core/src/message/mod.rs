@@ -11,7 +11,7 @@ pub use client::{Access, Located, Page, Precondition, Request, Response, UploadT
 pub use views::{
     BucketInfo, CheckpointStatus, ClusterStatus, Entry, Explanation, FileInfo, JobFailure, JobInfo,
     JobState, Lineage, LineageInput, LineageStage, Listed, RecipeInfo, RecordedCheckpoint,
-    StageInfo, TokenInfo, TokenState, Totals, WorkerStatus,
+    StageInfo, TableSize, TokenInfo, TokenState, Totals, WorkerStatus,
 };
 pub use worker::{
     Addresses, AttemptKey, AttemptResult, Command, Follows, Hello, Input, Outcome, Purpose, Report,

@@ -94,6 +94,17 @@ pub struct RecordedCheckpoint {
     pub is_counted: bool,
 }
 
+/// How much of one kind the catalog holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableSize {
+    /// What its records are: `stages`, `paths`, `jobs`, `answers` and so on.
+    pub name: String,
+    /// How many it has.
+    pub records: u64,
+    /// Their keys and values, uncompressed.
+    pub size: ByteCount,
+}
+
 /// A registered recipe.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecipeInfo {

@@ -151,6 +151,7 @@ async fn knowing_a_files_id_digest_and_checkpoint_does_not_open_it() {
         Request::RemovePrefix { token: RequestToken(1), prefix: "/own".into(), limit: 9 },
         Request::ListCheckpoints { after: None },
         Request::ListObjects { after: None },
+        Request::CountRecords { after: None },
         Request::ShowStorage,
         Request::ClaimStorage { mark, replaces: None },
         Request::RaiseBudget { budget: std::time::Duration::MAX },

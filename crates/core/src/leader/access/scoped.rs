@@ -104,6 +104,7 @@ impl Core {
             Request::Drain { .. }
             | Request::ListCheckpoints { .. }
             | Request::ListObjects { .. }
+            | Request::CountRecords { .. }
             | Request::RaiseBudget { .. }
             | Request::ShowStorage
             | Request::ClaimStorage { .. }

@@ -82,6 +82,7 @@ impl Core {
             Request::Explain { path } => self.explain(&path)?,
             Request::ListCheckpoints { after } => self.list_checkpoints(after.as_deref())?,
             Request::ListObjects { after } => self.list_objects(after.as_deref())?,
+            Request::CountRecords { after } => self.count_records(after.as_deref())?,
             Request::ShowStorage => self.show_storage(),
             Request::ClaimStorage { mark, replaces } => self.claim_storage(mark, replaces)?,
             Request::Browse { prefix, delimiter, after, limit } => {

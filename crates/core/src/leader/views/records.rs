@@ -1,10 +1,12 @@
-//! Pages of the catalog's checkpoints and objects, for whoever checks them against durable storage.
+//! Pages of the catalog's checkpoints and objects, for whoever checks them against durable storage,
+//! and the sizes of its tables.
 //!
 //! They are read from the catalog and not the graph, so a check loads no stage, and sees what a new
 //! leader would.
 
 use crate::{
-    ErrorKind, FileId, FileRef, Page, RecordedCheckpoint, Request, Response, Result, StageId,
+    ByteCount, ErrorKind, FileId, FileRef, Page, RecordedCheckpoint, Request, Response, Result,
+    StageId, TableSize,
     catalog::{Fates, TaskRecord, decode, keys, keys::StagePart},
     leader::{Core, clients::requests::page},
 };
@@ -14,8 +16,7 @@ const RECORDS_PER_PAGE: usize = 256;
 
 impl Core {
     pub(crate) fn list_checkpoints(&mut self, after: Option<&str>) -> Result<Response> {
-        let after = after.map(hex::decode).transpose();
-        let after = after.map_err(|_| ErrorKind::Invalid.because("`after` is not from a page"))?;
+        let after = key_of_page(after)?;
         self.graph.save_fates(&mut self.catalog);
         let table = keys::stage(StageId(0)).table();
         let records = self.catalog.scan_raw(&table, after.as_deref(), RECORDS_PER_PAGE);
@@ -34,8 +35,21 @@ impl Core {
                 }));
             }
         }
-        let next = records.get(RECORDS_PER_PAGE - 1).map(|(key, _)| hex::encode(key));
-        Ok(Response::Checkpoints(Page { items, next }))
+        Ok(Response::Checkpoints(Page { items, next: next_page(&records) }))
+    }
+
+    pub(crate) fn count_records(&self, after: Option<&str>) -> Result<Response> {
+        let records = self.catalog.scan_tables(key_of_page(after)?.as_deref(), RECORDS_PER_PAGE);
+        let size = |table: &[(Vec<u8>, Vec<u8>)]| TableSize {
+            name: keys::table_name(&table[0].0).to_owned(),
+            records: table.len() as u64,
+            size: table
+                .iter()
+                .map(|(key, value)| ByteCount((key.len() + value.len()) as u64))
+                .sum(),
+        };
+        let tables = records.chunk_by(|(one, _), (other, _)| one[0] == other[0]);
+        Ok(Response::Tables(Page { items: tables.map(size).collect(), next: next_page(&records) }))
     }
 
     pub(crate) fn list_objects(&mut self, after: Option<&str>) -> Result<Response> {
@@ -46,4 +60,13 @@ impl Core {
         let counts = self.catalog.objects(after, limit as usize);
         Ok(Response::Objects(page(counts, limit, |(object, _)| object.to_string())))
     }
+}
+
+fn key_of_page(after: Option<&str>) -> Result<Option<Vec<u8>>> {
+    let key = after.map(hex::decode).transpose();
+    key.map_err(|_| ErrorKind::Invalid.because("`after` is not from a page"))
+}
+
+fn next_page(records: &[(Vec<u8>, Vec<u8>)]) -> Option<String> {
+    records.get(RECORDS_PER_PAGE - 1).map(|(key, _)| hex::encode(key))
 }
