@@ -26,6 +26,7 @@ mod rivals;
 mod sandbox;
 mod scale;
 mod setup;
+mod soak;
 mod tail;
 mod usage;
 mod workload;
@@ -62,6 +63,8 @@ enum Command {
     Metadata(metadata::Arguments),
     /// Up to a thousand real nodes, which then lose 12% of their workers and their leader
     Scale(scale::Arguments),
+    /// An hour of the main job with failures and deletions, in which nothing may keep growing
+    Soak(soak::Arguments),
     /// Draw the plots and tables of docs/performance.md from the results saved beside it
     Plots(plots::Arguments),
     /// Run a 40-stage pipeline, kill a rack in the middle, and check the result
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::Model(arguments) => model::run(&arguments),
         Command::Metadata(arguments) => machine::until_interrupted(metadata::run(arguments)),
         Command::Scale(arguments) => machine::until_interrupted(scale::run(arguments)),
+        Command::Soak(arguments) => machine::until_interrupted(soak::run(arguments)),
         Command::Plots(arguments) => plots::run(&arguments),
         Command::Demo => machine::until_interrupted(demo::run()),
         Command::NoStoreChild => no_store::serve(),

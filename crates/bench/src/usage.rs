@@ -54,7 +54,7 @@ impl Meter {
     }
 }
 
-fn shared_memory() -> Result<ByteCount> {
+pub(crate) fn shared_memory() -> Result<ByteCount> {
     Ok(ByteCount::kib(number_after("/proc/meminfo", "Shmem:")?))
 }
 

@@ -116,3 +116,17 @@ fn an_interrupted_demo_leaves_nothing_behind() {
         assert!(!left_something(scratch.path()).unwrap());
     }
 }
+
+#[test]
+fn soak_verifies_every_result_through_failures_and_draws_what_it_measured() {
+    let out = tempfile::tempdir().unwrap();
+    let small = "soak --slots 4 --jobs 2 --task-size 64KiB --workloads 2 --duration 12s";
+    let stdout =
+        stdout_of(&format!("{small} --failure-period 3s --out {}", out.path().display())).unwrap();
+    let line: serde_json::Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert!(line["wrong_outputs"] == 0 && line["failed_jobs"] == 0, "{stdout}");
+    assert!(line["reads_verified"].as_u64() > Some(0) && line["failures"].as_u64() > Some(2));
+    let records = &line["third_quarter_last_quarter_remains"]["records"];
+    assert_eq!(records["jobs"][2].as_f64(), line["jobs"].as_f64(), "{stdout}");
+    assert!(out.path().join("soak.svg").exists() && out.path().join("soak.csv").exists());
+}
