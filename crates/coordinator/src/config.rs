@@ -54,8 +54,8 @@ impl Config {
 /// Sizes that affect speed and never answers.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// The log keeps between one and two times this much. A coordinator that falls further behind
-    /// is sent the whole state.
+    /// The log keeps between one and two times this much, or less if the state is smaller. A
+    /// coordinator that falls further behind is sent the whole state.
     pub log_retention: ByteCount,
     /// Memory for the state's blocks, indexes and Bloom filters.
     pub cache: ByteCount,

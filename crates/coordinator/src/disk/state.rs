@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use regrow_core::{ByteCount, Epoch, Store};
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DB, DBCompressionType, Options, ReadOptions,
-    WriteBatch, WriteOptions,
+    WriteBatch, WriteOptions, properties,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedMutexGuard;
@@ -93,6 +93,12 @@ impl State {
     /// The last entry applied.
     pub(crate) fn applied(&self) -> Option<LogId> {
         self.0.current.lock().position.applied
+    }
+
+    /// What its tables take on disk, which is what sending it would cost.
+    pub(crate) fn size(&self) -> ByteCount {
+        let size = self.database().rocks.property_int_value(properties::LIVE_SST_FILES_SIZE);
+        ByteCount(size.ok().flatten().unwrap_or(u64::MAX))
     }
 
     /// Whether no proposal has ever been applied.
@@ -192,7 +198,10 @@ impl Current {
 
 impl Database {
     fn open(options: &Options, folder: Folder) -> io::Result<Self> {
-        Ok(Self { rocks: DB::open(options, folder.path()).map_err(io::Error::other)?, folder })
+        let rocks = DB::open(options, folder.path()).map_err(io::Error::other)?;
+        // Or the blocks of tables that have been compacted away stay until the cache is full.
+        rocks.set_options(&[("uncache_aggressiveness", "300")]).map_err(io::Error::other)?;
+        Ok(Self { rocks, folder })
     }
 
     fn position(&self) -> io::Result<Position> {
@@ -363,4 +372,24 @@ fn options(cache: ByteCount) -> Options {
     // The steady collection of old stages leaves far fewer, and is not worth one for each flush.
     options.add_compact_on_deletion_collector_factory(128 << 10, 96 << 10, 0.0);
     options
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_state_that_keeps_changing_does_not_fill_the_cache() {
+        let dir = tempfile::tempdir().unwrap();
+        let state = State::open(dir.path(), ByteCount::mib(256)).unwrap();
+        let rocks = &state.database().rocks;
+        for round in 0..20 {
+            (0..1024u32).for_each(|key| rocks.put(key.to_be_bytes(), [round; 1024]).unwrap());
+            rocks.compact_range(None::<&[u8]>, None::<&[u8]>);
+            (0..1024u32).for_each(|key| assert!(rocks.get(key.to_be_bytes()).unwrap().is_some()));
+        }
+        let cached = rocks.property_int_value(properties::BLOCK_CACHE_USAGE).unwrap().unwrap();
+        assert!(cached < ByteCount::mib(5).0, "{cached} bytes are cached of a state of 1 MiB");
+        assert!(state.size() > ByteCount::ZERO);
+    }
 }
