@@ -169,7 +169,8 @@ impl Attempt {
             trace.record(&worker.config.name, spec, &outcome, timings);
         }
         worker.activity.on_attempt_end(&outcome);
-        if !matches!(outcome, Outcome::Succeeded(_)) {
+        // The leader stops attempts all the time, and a line for each would fill the disk.
+        if !matches!(outcome, Outcome::Succeeded(_)) && !self.settled.is_cancelled() {
             tracing::info!(task = %spec.attempt.task, ?outcome, "an attempt did not succeed");
         }
         worker.holdings.finish(AttemptResult { attempt: spec.attempt, outcome }, outputs);
