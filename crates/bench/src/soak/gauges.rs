@@ -59,7 +59,7 @@ pub(super) const GROUPS: [Group; 12] = [
         key: "disk_mib",
         title: "The spared coordinator's disk, MiB",
         gauges: &["log", "state"],
-        noise: Some(1.0),
+        noise: Some(4.0),
     },
     Group { key: "records", title: "Records in the catalog", gauges: RECORDS, noise: Some(10.0) },
     Group { key: "catalog_kib", title: "Their size, KiB", gauges: RECORDS, noise: Some(10.0) },
