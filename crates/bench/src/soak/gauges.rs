@@ -139,7 +139,7 @@ impl Gauges<'_> {
         let (mut ticks, mut samples) = (tokio::time::interval(period), Vec::new());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         while ticks.tick().await < (self.start + duration).into() {
-            let sample = self.sample().await;
+            let sample = self.sample(ANSWER_TIME_MAX).await;
             let cell = |value: f64| ((value * 10.0).round() / 10.0).to_string();
             let cells = all().map(|(group, gauge)| sample.get(group, gauge).map(cell));
             let cells: Vec<_> = cells.map(Option::unwrap_or_default).collect();
@@ -149,10 +149,11 @@ impl Gauges<'_> {
         Ok(samples)
     }
 
-    pub(super) async fn sample(&self) -> Sample {
+    /// Waits for the leader's figures for no longer than `patience`.
+    pub(super) async fn sample(&self, patience: Duration) -> Sample {
         let mut sample = Sample { at: self.start.elapsed(), ..Sample::default() };
         sample.add("jobs", "succeeded", self.tally.jobs.get() as f64);
-        let leader = timeout(ANSWER_TIME_MAX, self.ask_leader(&mut sample)).await;
+        let leader = timeout(patience, self.ask_leader(&mut sample)).await;
         let (cluster, spared) = (&self.testbed.cluster, self.spared);
         let nodes = [
             leader.ok().and_then(Result::ok).unwrap_or_default(),

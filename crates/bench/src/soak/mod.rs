@@ -76,7 +76,7 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
         gauges.watch(*duration, (*duration / SAMPLES).max(SAMPLE_PERIOD_MIN), out.join("soak.csv")),
     )?;
     tokio::time::sleep(*duration / SETTLING_TIMES).await;
-    let remains = gauges.sample().await;
+    let remains = gauges.sample(flags.deadline).await;
 
     plot::draw(&out.join("soak.svg"), &samples, &struck, *duration)?;
     println!("the plot and the samples are in {}", out.display());
