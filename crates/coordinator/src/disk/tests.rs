@@ -1,3 +1,5 @@
+//! The log and the state on a real RocksDB: openraft's own suite, fencing, and commits in parts.
+
 use futures::stream;
 use openraft::{
     EntryPayload, RaftLogReader, RaftSnapshotBuilder, StorageError,

@@ -21,7 +21,7 @@ use self::{
     clients::{namespace, requests},
     jobs::{life, recipes},
     tasks::{placement, runs},
-    workers::{inventory, sessions},
+    workers::{inventory, roster},
 };
 use crate::{
     Action, Batch, ClusterId, Command, Epoch, Event, Fact, FileId, JobId, Moment, RequestId,
@@ -55,7 +55,7 @@ pub struct Core {
     recipes: recipes::Recipes,
     jobs: life::Jobs,
     runs: runs::Runs,
-    workers: sessions::Workers,
+    workers: roster::Workers,
     inventories: inventory::Inventories,
     placement: placement::Placement,
     checkpointer: checkpointer::Checkpointer,
@@ -108,7 +108,7 @@ impl Core {
         let now = counters.now;
         let mut core = Self {
             graph: Graph::new(settings.clone(), recipes::quarantined(&catalog)),
-            workers: sessions::Workers::recover(&catalog, now),
+            workers: roster::Workers::recover(&catalog, now),
             collector: collector::Collector::recover(&catalog, now),
             checkpointer: checkpointer::Checkpointer::new(policy),
             link: link::Link::new(&settings),

@@ -97,6 +97,11 @@ pub struct FileId {
 }
 
 impl FileId {
+    /// The one file of an upload's stage.
+    pub(crate) fn of_upload(stage: StageId) -> Self {
+        Self { stage, task: 0, output: 0 }
+    }
+
     /// The task that made this file.
     pub fn maker(self) -> TaskId {
         TaskId { stage: self.stage, index: self.task }

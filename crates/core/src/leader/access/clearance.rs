@@ -17,7 +17,7 @@ impl Core {
             Access::Read { file, checkpoint } => self.clear_read(caller, file, checkpoint),
             Access::Put { token, file, object } => self.once(token, |core| {
                 let (mut ticket, upload) = core.own_ticket(caller, object)?;
-                let is_its_file = file == FileId { stage: ticket.stage, task: 0, output: 0 };
+                let is_its_file = file == FileId::of_upload(ticket.stage);
                 if !is_its_file || upload.step != UploadStep::Begun {
                     return Err(caller.refusal(&format!("has no unused ticket for file {file}")));
                 }

@@ -5,7 +5,7 @@
 
 use crate::{
     ClusterStatus, ContentHash, FileId, FilePath, Lineage, Page, Request, RequestId, RequestToken,
-    Response, Result, Right, StageId, TokenId, TokenInfo,
+    Response, Result, Right, TokenId, TokenInfo,
     catalog::encode,
     leader::{Core, clients::reads::removed},
 };
@@ -133,12 +133,11 @@ impl Core {
     /// The whole graph, without others' commands or the paths of uploads that it may not read.
     fn visible_lineage(&mut self, caller: &TokenInfo, path: &FilePath) -> Result<Response> {
         let Lineage { file, mut stages } = self.lineage(path)?;
-        let upload = |stage: StageId| FileId { stage, task: 0, output: 0 };
         for stage in &mut stages {
             match &self.graph[stage.id].plan.program {
                 Some(program) if program.owner == Some(caller.id) => {}
                 Some(_) => (stage.recipe, stage.command) = Default::default(),
-                None if self.may_read(caller, upload(stage.id)) => {}
+                None if self.may_read(caller, FileId::of_upload(stage.id)) => {}
                 None => stage.name = "a file in another bucket".into(),
             }
         }

@@ -14,7 +14,7 @@ use super::link::{RETRY_PAUSE, Reason};
 use crate::{
     ByteCount, ByteRate, JobId, Moment, Purpose, StageId, TaskId,
     graph::{Ancestry, File},
-    leader::{Core, Timer, jobs::life::Job},
+    leader::{Core, Timer},
     policy::{self, Cut, CutPolicy, Pipeline},
 };
 
@@ -132,10 +132,6 @@ impl Checkpointer {
 }
 
 impl Core {
-    pub(crate) fn job_mut(&mut self, job: JobId) -> &mut Job {
-        self.jobs.open.get_mut(&job).expect("the job is open")
-    }
-
     pub(crate) fn run_checkpointer(&mut self) {
         while let Some(job) = self.checkpointer.to_plan.pop_first() {
             self.plan_cut(job);

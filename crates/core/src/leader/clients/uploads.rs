@@ -51,7 +51,7 @@ impl Core {
         self.catalog.put_until(keys::ticket(object), &record, expires);
         self.clients.uploads.insert(stage, None);
         self.after(COPY_PATIENCE, Timer::UploadAbandoned(stage));
-        let file = FileId { stage, task: 0, output: 0 };
+        let file = FileId::of_upload(stage);
         let worker = self.workers[worker].info.peer.clone();
         Ok(Response::Upload(UploadTicket { file, object, worker }))
     }

@@ -60,6 +60,10 @@ impl Jobs {
 }
 
 impl Core {
+    pub(crate) fn job_mut(&mut self, job: JobId) -> &mut Job {
+        self.jobs.open.get_mut(&job).expect("the job is open")
+    }
+
     pub(crate) fn submit(&mut self, spec: JobSpec, caller: Option<&TokenInfo>) -> Result<Response> {
         let (id, owner) = (JobId(self.counters.last_job.0 + 1), caller.map(|caller| caller.id));
         let planned = self.plan_job(id, owner, &spec)?;

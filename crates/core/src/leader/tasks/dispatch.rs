@@ -1,30 +1,18 @@
-//! Attempts: sending a run to a worker that has the memory for it, and taking it back.
+//! Dispatch: sending a run to a worker that has the memory for it.
 //!
 //! All of a worker's attempts must fit in its memory together. Everything else there can be evicted,
 //! after a checkpoint if need be, so an attempt that has been sent can always finish (rule 7).
 
-use std::time::Duration;
-
-use smallvec::SmallVec;
-
-use super::{
-    lanes::Follower,
-    runs::{RunState, Urgency},
-};
+use super::{demand::Demand, runs::RunState};
 use crate::{
-    AttemptId, AttemptKey, ByteCount, Command, ErrorKind, FileId, Follows, Input, Moment, Purpose,
-    Seed, SessionId, TaskId, TaskSpec,
-    graph::Stage,
+    AttemptId, AttemptKey, ByteCount, Command, ContentHash, ErrorKind, FileId, Follows, Input,
+    Purpose, Seed, SessionId, TaskId, TaskSpec,
+    catalog::encode,
     leader::{
         Core,
-        workers::{copies::footprint, sessions::Worker},
+        workers::{copies::footprint, roster::Worker},
     },
 };
-
-/// A task that has been running on this many workers when they were lost is taken to be the cause.
-const WORKERS_LOST_MAX: u32 = 20;
-/// The least that is reserved for the outputs of a stage that has saved none.
-const OUTPUT_ESTIMATE_MIN: ByteCount = ByteCount::mib(1);
 
 /// A run that must fetch anyway looks for an emptier worker if its own would be fuller than this.
 const CROWDED: f64 = 0.3;
@@ -38,82 +26,7 @@ const CROWDED_RACK: f64 = 0.7;
 const GROWTH: f64 = 0.05;
 const GROWTH_OF_SAME_JOB: f64 = 0.3;
 
-pub(crate) struct Attempt {
-    pub(crate) task: TaskId,
-    pub(crate) session: SessionId,
-    /// When it was sent, if this leader sent it.
-    pub(crate) sent: Option<Moment>,
-    /// How much time the leader had skipped before that.
-    pub(crate) skipped: Duration,
-    /// The size of all its inputs and outputs.
-    pub(crate) bytes: ByteCount,
-    /// How much of that the worker did not hold when it was sent.
-    pub(crate) new_bytes: ByteCount,
-    /// How much of that is set aside for its outputs.
-    pub(crate) outputs: ByteCount,
-    /// The copies that it was told to fetch from.
-    pub(crate) sources: Vec<(FileId, SessionId)>,
-    pub(crate) follower: Option<Box<Follower>>,
-}
-
-/// The memory that a run needs.
-pub(crate) struct Demand {
-    pub(crate) inputs: ByteCount,
-    /// What its outputs are known to need at least, and a guess at what they will.
-    outputs_min: ByteCount,
-    outputs_guess: ByteCount,
-}
-
-impl Demand {
-    fn least(&self) -> ByteCount {
-        self.inputs + self.outputs_min
-    }
-
-    /// What to reserve for its outputs on a worker with this much memory.
-    pub(crate) fn outputs_within(&self, memory: ByteCount) -> ByteCount {
-        self.outputs_guess.min(memory.saturating_sub(self.inputs).scaled(0.5)).max(self.outputs_min)
-    }
-}
-
 impl Core {
-    pub(crate) fn demand(&self, task: TaskId) -> Demand {
-        self.demand_with(task, ByteCount::ZERO)
-    }
-
-    /// That of a task whose inputs that are not saved yet are guessed to be of this size.
-    pub(crate) fn demand_with(&self, task: TaskId, unsaved: ByteCount) -> Demand {
-        let stage = &self.graph[task.stage];
-        // A worker holds a file once, however many of the task's inputs name it.
-        let mut files: SmallVec<[FileId; 32]> = stage.plan.inputs_of(task.index).collect();
-        files.sort_unstable();
-        files.dedup();
-        let saved = files.into_iter().filter_map(|file| self.graph.file(file));
-        let inputs = unsaved + saved.map(|file| footprint(file.content.size)).sum();
-        let setbacks = self.runs.by_task.get(&task).and_then(|run| run.setbacks.as_ref());
-        let outgrown = setbacks.map(|setbacks| setbacks.output_bytes).unwrap_or_default();
-        let (known, outputs_guess) = match stage.task(task.index) {
-            Some(saved) => {
-                (saved.files.iter().map(|file| footprint(file.content.size)).sum(), ByteCount::ZERO)
-            }
-            None if stage.tasks_saved == 0 => (ByteCount::ZERO, self.first_guess(stage, inputs)),
-            None => {
-                (ByteCount::ZERO, stage.tally.bytes().scaled(1.25 / f64::from(stage.tasks_saved)))
-            }
-        };
-        let outputs_guess = outputs_guess.max(outgrown + outgrown);
-        Demand { inputs, outputs_min: outgrown.max(known), outputs_guess }
-    }
-
-    /// A guess at a task's outputs when none of its stage is saved: its share of its job's mean stage.
-    /// Going by its inputs would reserve twice a huge stage's size just when memory is shortest, and
-    /// nearly nothing after a small one (journal/checkpoint-choice.md).
-    fn first_guess(&self, stage: &Stage, inputs: ByteCount) -> ByteCount {
-        let job = self.jobs.open.get(&stage.plan.program().job);
-        let mean = job.map(|job| job.cutting.stage_bytes()).filter(|&mean| mean > ByteCount::ZERO);
-        let share = mean.map(|mean| mean.scaled(1.0 / f64::from(stage.plan.tasks)));
-        share.unwrap_or(inputs).max(OUTPUT_ESTIMATE_MIN)
-    }
-
     /// Gives a ready run to `picked`, or to another worker if it does not suit that one.
     pub(crate) fn assign(&mut self, task: TaskId, picked: SessionId) {
         self.reset_run(task);
@@ -262,49 +175,6 @@ impl Core {
         self.command(session, Command::Run(Box::new(spec)));
     }
 
-    pub(crate) fn new_attempt(
-        &self,
-        task: TaskId,
-        session: SessionId,
-        inputs: ByteCount,
-        outputs: ByteCount,
-    ) -> Attempt {
-        let mut attempt = self.unsent_attempt(task, session, inputs, outputs);
-        attempt.sent = Some(self.now);
-        for input in self.graph[task.stage].plan.inputs_of(task.index) {
-            let Some(file) = self.graph.file(input) else { continue };
-            // A local copy counts as a source too, in case the worker turns out not to have it.
-            attempt.sources.extend(self.offered_holders(input).map(|holder| (input, holder)));
-            if self.workers[session].copies.contains(&input) {
-                attempt.sources.push((input, session));
-            } else {
-                attempt.new_bytes += footprint(file.content.size);
-            }
-        }
-        attempt
-    }
-
-    /// An attempt of which this leader does not know when it began, or what it fetches.
-    fn unsent_attempt(
-        &self,
-        task: TaskId,
-        session: SessionId,
-        inputs: ByteCount,
-        outputs: ByteCount,
-    ) -> Attempt {
-        Attempt {
-            task,
-            session,
-            sent: None,
-            skipped: self.skipped,
-            bytes: inputs + outputs,
-            new_bytes: outputs,
-            outputs,
-            sources: Vec::new(),
-            follower: None,
-        }
-    }
-
     pub(crate) fn task_spec(
         &mut self,
         id: AttemptId,
@@ -326,7 +196,7 @@ impl Core {
             Some(Input { source: self.source(id), keep })
         };
         let files = plan.inputs.iter().map(|edge| edge.files_of(task.index, plan.tasks));
-        let hash = crate::ContentHash::of(&crate::catalog::encode(&(program.seed, task.index)));
+        let hash = ContentHash::of(&encode(&(program.seed, task.index)));
         TaskSpec {
             attempt: AttemptKey { id, task, purpose },
             recipe,
@@ -343,117 +213,6 @@ impl Core {
                 program.limits
             },
             follows,
-        }
-    }
-
-    pub(crate) fn track(&mut self, id: AttemptId, attempt: Attempt) {
-        let session = attempt.session;
-        self.runs.run_mut(attempt.task).state = RunState::Dispatched(id);
-        self.runs.attempts.insert(id, attempt);
-        self.workers[session].attempts.push(id);
-        self.workers.crowded.insert(session);
-        self.note_load(session);
-    }
-
-    /// Takes over an attempt that a worker began in an earlier session, if it is still of use.
-    pub(crate) fn adopt(&mut self, session: SessionId, key: AttemptKey) -> bool {
-        // An id that no leader has issued yet would collide with the real one later.
-        if key.id > (AttemptId { epoch: self.epoch, sequence: self.sequence }) {
-            return false;
-        }
-        let task = key.task;
-        let Some(stage) = self.graph.stage(task.stage) else { return false };
-        let Some(job) = stage.plan.program.as_ref().map(|program| program.job) else {
-            return false;
-        };
-        let is_saved = self.graph.is_saved(task);
-        if key.purpose == Purpose::Rebuild && is_saved && stage.status.has_lineage {
-            if !self.runs.by_task.contains_key(&task) {
-                self.add_rerun(task, Purpose::Rebuild, Urgency::rebuild_for(job));
-            }
-        } else if is_saved {
-            return false;
-        } else if stage.status.is_open {
-            self.start_jobs_through(job);
-        }
-        let state = self.runs.by_task.get(&task).map(|run| &run.state);
-        if matches!(state, None | Some(RunState::Dispatched(_) | RunState::Held(_)))
-            || self.runs.attempts.contains_key(&key.id)
-        {
-            return false;
-        }
-        self.reset_run(task);
-        let demand = self.demand(task);
-        let outputs = demand.outputs_within(self.workers[session].info.memory);
-        self.track(key.id, self.unsent_attempt(task, session, demand.inputs, outputs));
-        true
-    }
-
-    /// Forgets an attempt, and leaves its run pending.
-    pub(crate) fn end_attempt(&mut self, id: AttemptId) -> Attempt {
-        let attempt = self.runs.attempts.remove(&id).expect("the attempt is under way");
-        self.runs.run_mut(attempt.task).state = RunState::Pending;
-        let worker = &mut self.workers[attempt.session];
-        worker.attempts.retain(|&other| other != id);
-        worker.followers -= usize::from(attempt.follower.is_some());
-        self.note_load(attempt.session);
-        attempt
-    }
-
-    pub(crate) fn cancel_attempt(&mut self, id: AttemptId) {
-        let attempt = self.end_attempt(id);
-        attempt.follower.iter().for_each(|follower| self.settle_follower(follower));
-        self.command(attempt.session, Command::Settle(vec![id]));
-    }
-
-    /// Takes back the attempts that were sent to fetch from a worker when it was already gone.
-    /// Nothing resets a silent worker's connections, so each would sit out a timeout of its own.
-    pub(crate) fn recall_attempts_fetching_from(&mut self, holder: SessionId, gone_for: Duration) {
-        let is_only_there = |file: FileId| self.graph[file].holders[..] == [holder];
-        let is_stuck = |attempt: &&Attempt| {
-            attempt.session != holder
-                && attempt.sent.is_some_and(|sent| self.now - sent < gone_for)
-                && attempt.sources.iter().any(|&(file, from)| from == holder && is_only_there(file))
-        };
-        let stuck: Vec<_> =
-            self.runs.attempts.values().filter(is_stuck).map(|it| it.task).collect();
-        for task in stuck {
-            self.reset_run(task);
-            self.runs.reconsider(task);
-        }
-    }
-
-    /// Takes back the runs that wait for a worker.
-    pub(crate) fn withdraw_waiting_runs(&mut self, session: SessionId) {
-        let worker = &self.workers[session];
-        let homed = worker.homed.iter().map(|rank| rank.task);
-        for task in homed.chain(worker.parked.iter().copied()).collect::<Vec<_>>() {
-            self.reset_run(task);
-            self.runs.reconsider(task);
-        }
-    }
-
-    /// Takes back every run of a worker that is lost. It is told nothing, so that it can offer its
-    /// attempts and results again if it comes back.
-    pub(crate) fn withdraw_runs(&mut self, session: SessionId) {
-        self.withdraw_waiting_runs(session);
-        for task in self.workers[session].held.clone() {
-            self.take_held(task);
-            self.runs.reconsider(task);
-        }
-        let name = self.workers[session].info.peer.name.clone();
-        let mut suspects = Vec::new();
-        for id in self.workers[session].attempts.clone() {
-            let task = self.end_attempt(id).task;
-            let setbacks = self.set_back(task, format!("{name} was lost"), Duration::ZERO);
-            setbacks.workers_lost += 1;
-            suspects.extend((setbacks.workers_lost >= WORKERS_LOST_MAX).then_some(task));
-        }
-        for task in suspects {
-            if self.runs.by_task.contains_key(&task) {
-                let why = "20 workers were lost while running it, so it may be what kills them";
-                self.give_up(task, ErrorKind::TryAgain, why, String::new());
-            }
         }
     }
 }

@@ -8,10 +8,7 @@
 //! once, and is settled otherwise. Its result names the bytes that it read, and counts only if those
 //! are the saved ones.
 
-use super::{
-    dispatch::{Attempt, CROWDED_HOME},
-    runs::RunState,
-};
+use super::{attempts::Attempt, dispatch::CROWDED_HOME, runs::RunState};
 use crate::{
     AttemptId, Command, Follows, Mapping, Purpose, SessionId, StageId, TaskId, leader::Core,
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{commit::Held, dispatch::Attempt, runs::RunState};
+use super::{attempts::Attempt, commit::Held, runs::RunState};
 use crate::{
     AttemptKey, AttemptResult, ByteCount, Command, ErrorKind, Fact, FileRef, Outcome, Purpose,
     SessionId, Success, TaskId, leader::Core,

@@ -9,7 +9,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
-use super::{commit::Held, dispatch::Attempt, placement::Affinity};
+use super::{attempts::Attempt, commit::Held, placement::Affinity};
 use crate::{
     AttemptId, ByteCount, FileId, JobId, Moment, Purpose, RequestId, SessionId, StageId, TaskId,
     leader::{Core, Timer},

@@ -73,7 +73,7 @@ impl Core {
             id,
             name: match program {
                 Some(_) => plan.name.clone(),
-                None => self.name_of(FileId { stage: id, task: 0, output: 0 }),
+                None => self.name_of(FileId::of_upload(id)),
             },
             job: program.map(|program| program.job),
             recipe: program.map(|program| program.recipe),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::{
     Addresses, ByteRate, CheckpointStatus, ClusterStatus, Purpose, SessionId, WorkerStatus,
     catalog::Standing,
-    leader::{Core, workers::sessions::Member},
+    leader::{Core, workers::roster::Member},
 };
 
 /// Longer addresses are not shown, so that a status stays within a message.

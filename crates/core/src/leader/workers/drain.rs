@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use super::sessions::Worker;
+use super::roster::Worker;
 use crate::{
     Command, ErrorKind, FileId, Moment, RequestId, Response, Result, SessionId,
     catalog::Standing,

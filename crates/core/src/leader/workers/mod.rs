@@ -5,4 +5,5 @@ pub(super) mod drain;
 pub(super) mod eviction;
 pub(super) mod file_set;
 pub(super) mod inventory;
+pub(super) mod roster;
 pub(super) mod sessions;
