@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use rand::{Rng, TryRngCore};
 use regrow_core::{ByteCount, Error, ErrorKind, Request, RequestToken, Response, Result};
 use regrow_proto::{
@@ -10,9 +9,9 @@ use regrow_proto::{
     admin::{AdminRequest, CoordinatorStatus},
     control::Answer,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::{Config, Coordinators, data::Connections};
+use crate::{Config, Coordinators, data::Connections, retry::Retry};
 
 /// A change is not sent later than this after its first try, so the leader still knows its token.
 const CHANGE_RETRY_MAX: Duration = Duration::from_secs(Request::RETRY_WINDOW.as_secs() / 3);
@@ -211,65 +210,10 @@ impl Client {
     }
 }
 
-/// Paces the tries of one operation, and bounds them in time.
-pub(crate) struct Retry {
-    started: Instant,
-    limit: Duration,
-    pauses: ExponentialBackoff,
-    has_paused: bool,
-}
-
-impl Retry {
-    pub(crate) fn new(limit: Duration) -> Self {
-        let pauses = ExponentialBuilder::new()
-            .with_min_delay(Duration::from_millis(2))
-            .with_max_delay(Duration::from_millis(150))
-            .with_jitter()
-            .without_max_times();
-        Self { started: Instant::now(), limit, pauses: pauses.build(), has_paused: false }
-    }
-
-    pub(crate) fn remaining(&self) -> Duration {
-        self.limit.saturating_sub(self.started.elapsed())
-    }
-
-    pub(crate) fn elapsed(&self) -> Duration {
-        self.started.elapsed()
-    }
-
-    /// Waits before another try, and says whether there may be one. The clock is read after the
-    /// wait, since the process may have been paused in it.
-    async fn pause(&mut self) -> bool {
-        self.has_paused = true;
-        sleep(self.pauses.next().unwrap_or_default().min(self.remaining())).await;
-        !self.remaining().is_zero()
-    }
-
-    /// How long one try may take. Even the last gets a fair chance, and a real reason if it fails.
-    fn try_limit(&self) -> Duration {
-        self.remaining().max(Duration::from_secs(1))
-    }
-
-    fn excuse_first_try(&mut self, time: Duration) {
-        if !self.has_paused {
-            self.limit = self.limit.saturating_add(time);
-        }
-    }
-}
-
 /// A token for one change. It comes from the kernel: forked children share their parent's generator,
 /// and the leader would take their changes for retries of one.
 pub(crate) fn fresh_token() -> RequestToken {
     RequestToken(rand::rngs::OsRng.unwrap_err().random())
-}
-
-/// The error for a response that does not go with its request.
-pub(crate) fn unexpected(response: &Response) -> Error {
-    let response = format!("{response:?}");
-    ErrorKind::Failed.because(format!(
-        "the leader gave an answer that does not fit the request ({response:.80}); use the same \
-         version of regrow everywhere"
-    ))
 }
 
 fn wait_of(request: &mut Request) -> Option<&mut Duration> {

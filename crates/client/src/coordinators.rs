@@ -106,24 +106,21 @@ impl Coordinators {
         call: impl FnOnce(CoordinatorClient) -> Call,
     ) -> Result<(Contact, T)> {
         let contact = self.presumed_leader()?;
-        tokio::select! {
-                    biased;
-                    outcome = call(contact.client.clone()) => match outcome {
-                        Ok(value) => {
+        let outcome = tokio::select! {
+            biased;
+            outcome = call(contact.client.clone()) => outcome,
+            () = self.superseded(&contact) => return Err(ErrorKind::TryAgain.because(format!(
+                "the coordinator at {} did not answer, and another leads", contact.address
+            ))),
+        };
+        let value = outcome.map_err(|status| self.turned_away(&contact, &status))?;
         let mut known = self.0.known.lock();
         (known.mismatches, known.refusers) = Default::default();
-                            Ok((contact, value))
-                        }
-                        Err(status) => Err(self.turned_away(&contact, &status)),
-                    },
-                    () = self.superseded(&contact) => Err(ErrorKind::TryAgain.because(format!(
-                        "the coordinator at {} did not answer, and another leads", contact.address
-                    ))),
-                }
+        Ok((contact, value))
     }
 
     /// The coordinator to try next.
-    pub fn presumed_leader(&self) -> Result<Contact> {
+    fn presumed_leader(&self) -> Result<Contact> {
         let known = self.0.known.lock();
         let member = known.members.get(known.presumed).map(|(address, _)| address.clone());
         drop(known);
@@ -156,8 +153,8 @@ impl Coordinators {
     }
 
     /// Returns once a coordinator other than `contact` says that it leads, and presumes that it does.
-    /// Race it with a call or a session that a paused or cut-off leader would leave hanging.
-    pub async fn superseded(&self, contact: &Contact) {
+    /// It is raced with a call that a paused or cut-off leader would leave hanging.
+    async fn superseded(&self, contact: &Contact) {
         loop {
             sleep(SURVEY_INTERVAL).await;
             let claims = self.claims().await;

@@ -5,17 +5,19 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use regrow_core::{
     Error, ErrorKind, FilePath, InputSource, InputSpec, JobId, JobInfo, JobSpec, JobState, Limits,
-    Mapping, Naming, Recipe, RecipeInfo, RecipeRef, Request, Response, Result, StageSpec,
+    LineageStage, Mapping, Naming, Recipe, RecipeInfo, RecipeRef, Request, Result, StageSpec,
 };
 
 use crate::{
     Client, Program,
-    client::{LONG_POLL, Retry, fresh_token, unexpected},
-    queries::paged,
+    client::{LONG_POLL, fresh_token},
+    retry::Retry,
 };
 
 /// How often a watcher hears of a job's progress. It hears of the job's end at once.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader that answers early must not be asked in a tight loop.
+const POLL_PAUSE: Duration = Duration::from_millis(5);
 
 /// Why a job did not succeed, or could not be started or followed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -69,12 +71,12 @@ pub struct RunOptions {
 impl Client {
     /// Starts a job, once however often the request has to be sent.
     pub async fn submit(&self, job: JobSpec) -> Result<JobInfo> {
-        job_in(self.call(Request::Submit { token: fresh_token(), job }).await?)
+        self.typed_call(Request::Submit { token: fresh_token(), job }).await
     }
 
     /// Describes a job as it is now.
     pub async fn job(&self, job: JobId) -> Result<JobInfo> {
-        job_in(self.call(Request::WatchJob { job, wait: Duration::ZERO }).await?)
+        self.typed_call(Request::WatchJob { job, wait: Duration::ZERO }).await
     }
 
     /// Waits for a job to end in any way. [`JobError::check`] turns a failure into an error.
@@ -89,22 +91,18 @@ impl Client {
 
     /// Ends a job. The files that it has saved for good stay.
     pub async fn cancel_job(&self, job: JobId) -> Result<JobInfo> {
-        let info = job_in(self.call(Request::CancelJob { job }).await?)?;
+        let info: JobInfo = self.typed_call(Request::CancelJob { job }).await?;
         if info.state.is_final() { Ok(info) } else { self.wait_job(job).await }
     }
 
     /// All jobs, oldest first, without their stages.
     pub fn list_jobs(&self) -> BoxStream<'static, Result<JobInfo>> {
-        let client = self.clone();
-        paged(move |after| {
-            let (client, limit) = (client.clone(), Request::PAGE_ITEMS_MAX);
-            async move {
-                match client.call(Request::ListJobs { after, limit }).await? {
-                    Response::Jobs(page) => Ok(page),
-                    other => Err(unexpected(&other)),
-                }
-            }
-        })
+        self.paged(|after| Request::ListJobs { after, limit: Request::PAGE_ITEMS_MAX })
+    }
+
+    /// Those of a job's stages that are in the leader's RAM, and where their files are.
+    pub async fn job_stages(&self, job: JobId) -> Result<Vec<LineageStage>> {
+        self.typed_call(Request::JobStages { job }).await
     }
 
     /// Submits a job and waits until it has succeeded.
@@ -176,7 +174,7 @@ impl Client {
         let retry = Retry::new(self.patience().job);
         loop {
             let wait = interval.min(retry.remaining());
-            let info = job_in(self.call(Request::WatchJob { job, wait }).await?)?;
+            let info: JobInfo = self.typed_call(Request::WatchJob { job, wait }).await?;
             progress(&info);
             if info.state.is_final() {
                 return Ok(info);
@@ -188,16 +186,8 @@ impl Client {
                     retry.elapsed()
                 )));
             }
-            // A leader that answers early must not be asked in a tight loop.
-            tokio::time::sleep(Duration::from_millis(5)).await;
+            tokio::time::sleep(POLL_PAUSE).await;
         }
-    }
-}
-
-fn job_in(response: Response) -> Result<JobInfo> {
-    match response {
-        Response::Job(job) => Ok(*job),
-        other => Err(unexpected(&other)),
     }
 }
 

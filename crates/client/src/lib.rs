@@ -1,4 +1,4 @@
-//! The Rust API, which the command line, the workers and the benchmarks all use.
+//! The Rust API, which the command line, the gateway, Python and the workers all use.
 //!
 //! It hides leader changes, dead workers and rebuilds behind deadlines, and hands over no byte that
 //! it has not verified. It makes no decision about placement or lineage.
@@ -18,6 +18,7 @@
 //! ```
 
 mod client;
+mod cluster;
 mod config;
 mod content_addressed;
 mod coordinators;
@@ -27,8 +28,10 @@ mod job_file;
 mod jobs;
 mod namespace;
 mod program;
-mod queries;
 mod read;
+mod recipes;
+mod responses;
+mod retry;
 mod tokens;
 mod write;
 

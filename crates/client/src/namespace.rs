@@ -1,17 +1,63 @@
-//! Buckets and folders, for tools that see paths as a tree.
+//! Paths, folders and buckets: describing, listing and removing them. No file's bytes move here.
 
 use futures::stream::BoxStream;
 use regrow_core::{
-    BucketInfo, BucketName, Entry, FilePath, Listed, Page, Request, Response, Result,
+    BucketInfo, BucketName, Entry, Explanation, FileInfo, FilePath, Lineage, Listed, Page, Request,
+    Response, Result,
 };
 
-use crate::{
-    Client,
-    client::{fresh_token, unexpected},
-    queries::paged,
-};
+use crate::{Client, client::fresh_token, responses::unexpected};
 
 impl Client {
+    /// Describes a file.
+    pub async fn stat(&self, path: &FilePath) -> Result<FileInfo> {
+        self.typed_call(Request::Stat { path: path.clone() }).await
+    }
+
+    /// The paths that start with `prefix`, in order, fetched a page at a time.
+    pub fn list(&self, prefix: &str) -> BoxStream<'static, Result<Entry>> {
+        let (prefix, limit) = (prefix.to_owned(), Request::PAGE_ITEMS_MAX);
+        self.paged(move |after| Request::List { prefix: prefix.clone(), after, limit })
+    }
+
+    /// Up to `limit` of the paths that start with `prefix` and sort after `after`.
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        after: Option<String>,
+        limit: u32,
+    ) -> Result<Page<Entry>> {
+        self.typed_call(Request::List { prefix: prefix.to_owned(), after, limit }).await
+    }
+
+    /// Removes a path.
+    pub async fn remove(&self, path: &FilePath) -> Result<()> {
+        self.typed_call(Request::Remove { token: fresh_token(), path: path.clone() }).await
+    }
+
+    /// Removes every path that starts with `prefix`, a page at a time, and counts them.
+    pub async fn remove_prefix(&self, prefix: &str) -> Result<u64> {
+        let mut removed = 0;
+        loop {
+            let (prefix, limit) = (prefix.to_owned(), Request::PAGE_ITEMS_MAX);
+            match self.call(Request::RemovePrefix { token: fresh_token(), prefix, limit }).await? {
+                Response::Removed { count, more: true } => removed += u64::from(count),
+                Response::Removed { count, more: false } => return Ok(removed + u64::from(count)),
+                other => return Err(unexpected(&other)),
+            }
+        }
+    }
+
+    /// The stages behind a file.
+    pub async fn lineage(&self, path: &FilePath) -> Result<Lineage> {
+        self.typed_call(Request::Lineage { path: path.clone() }).await
+    }
+
+    /// Where a file is, what rebuilding it would take, and what is waiting.
+    pub async fn explain(&self, path: &FilePath) -> Result<Explanation> {
+        self.typed_call(Request::Explain { path: path.clone() }).await
+    }
+
     /// What a listing would say of `path`, if it names a file.
     pub async fn entry(&self, path: &FilePath) -> Result<Option<Entry>> {
         // A path sorts before all others that start with it.
@@ -22,10 +68,10 @@ impl Client {
     /// The files, markers and folders that start with `prefix`, in order. The paths that have
     /// `delimiter` after the prefix are given as one folder, at the cost of one.
     pub fn browse(&self, prefix: &str, delimiter: &str) -> BoxStream<'static, Result<Listed>> {
-        let (client, prefix, delimiter) = (self.clone(), prefix.to_owned(), delimiter.to_owned());
-        paged(move |after| {
-            let (client, prefix, delimiter) = (client.clone(), prefix.clone(), delimiter.clone());
-            async move { client.browse_page(&prefix, &delimiter, after, Request::PAGE_ITEMS_MAX).await }
+        let (prefix, delimiter) = (prefix.to_owned(), delimiter.to_owned());
+        self.paged(move |after| {
+            let (prefix, delimiter) = (prefix.clone(), delimiter.clone());
+            Request::Browse { prefix, delimiter, after, limit: Request::PAGE_ITEMS_MAX }
         })
     }
 
@@ -38,42 +84,24 @@ impl Client {
         limit: u32,
     ) -> Result<Page<Listed>> {
         let (prefix, delimiter) = (prefix.to_owned(), delimiter.to_owned());
-        match self.call(Request::Browse { prefix, delimiter, after, limit }).await? {
-            Response::Listing(page) => Ok(page),
-            other => Err(unexpected(&other)),
-        }
+        self.typed_call(Request::Browse { prefix, delimiter, after, limit }).await
     }
 
     /// Gives a folder a marker, so that [`Self::browse`] shows it even while it is empty, or takes
     /// that away. [`Self::remove_prefix`] removes markers too.
     pub async fn mark_folder(&self, folder: &FilePath, is_marked: bool) -> Result<()> {
         let (token, folder) = (fresh_token(), folder.clone());
-        match self.call(Request::MarkFolder { token, folder, is_marked }).await? {
-            Response::Done => Ok(()),
-            other => Err(unexpected(&other)),
-        }
+        self.typed_call(Request::MarkFolder { token, folder, is_marked }).await
     }
 
     /// Describes a bucket.
     pub async fn bucket(&self, bucket: &BucketName) -> Result<BucketInfo> {
-        match self.call(Request::ShowBucket { bucket: bucket.clone() }).await? {
-            Response::Bucket(bucket) => Ok(bucket),
-            other => Err(unexpected(&other)),
-        }
+        self.typed_call(Request::ShowBucket { bucket: bucket.clone() }).await
     }
 
     /// Every bucket that has a path, or was created.
     pub fn list_buckets(&self) -> BoxStream<'static, Result<BucketInfo>> {
-        let client = self.clone();
-        paged(move |after| {
-            let client = client.clone();
-            async move {
-                match client.call(Request::ListBuckets { after }).await? {
-                    Response::Buckets(page) => Ok(page),
-                    other => Err(unexpected(&other)),
-                }
-            }
-        })
+        self.paged(|after| Request::ListBuckets { after })
     }
 
     /// Creates a bucket if need be, so that it exists even while it is empty. If it allows
@@ -84,18 +112,12 @@ impl Client {
         allows_overwrite: Option<bool>,
     ) -> Result<BucketInfo> {
         let (token, bucket) = (fresh_token(), bucket.clone());
-        match self.call(Request::SetBucket { token, bucket, allows_overwrite }).await? {
-            Response::Bucket(bucket) => Ok(bucket),
-            other => Err(unexpected(&other)),
-        }
+        self.typed_call(Request::SetBucket { token, bucket, allows_overwrite }).await
     }
 
     /// Removes a bucket, with its settings. If it is not empty, the error is `Exists`.
     pub async fn remove_bucket(&self, bucket: &BucketName) -> Result<()> {
         let (token, bucket) = (fresh_token(), bucket.clone());
-        match self.call(Request::RemoveBucket { token, bucket }).await? {
-            Response::Done => Ok(()),
-            other => Err(unexpected(&other)),
-        }
+        self.typed_call(Request::RemoveBucket { token, bucket }).await
     }
 }

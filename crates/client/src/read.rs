@@ -17,8 +17,10 @@ use regrow_core::{
 
 use crate::{
     Client,
-    client::{LONG_POLL, Retry, unexpected},
+    client::LONG_POLL,
     data::{Chunks, Read, verifies_on_all_cores},
+    responses::unexpected,
+    retry::Retry,
 };
 
 /// How long the leader is asked to look for another copy before those that failed get another try.
@@ -60,11 +62,8 @@ enum Way {
 impl Client {
     /// Opens a file. If it is lost, this waits until it has been rebuilt.
     pub async fn open(&self, path: &FilePath) -> Result<File> {
-        let located = match self.call(Request::Open { path: path.clone(), wait: LONG_POLL }).await?
-        {
-            Response::Located(located) => located,
-            other => return Err(unexpected(&other)),
-        };
+        let located: Located =
+            self.typed_call(Request::Open { path: path.clone(), wait: LONG_POLL }).await?;
         Ok(self.file(path, located.source.file, self.routes(located)))
     }
 

@@ -3,14 +3,10 @@
 use std::time::Duration;
 
 use futures::stream::BoxStream;
-use regrow_core::{Request, Response, Result, Scope, TokenId, TokenInfo};
+use regrow_core::{Request, Result, Scope, TokenId, TokenInfo};
 use regrow_proto::Token;
 
-use crate::{
-    Client,
-    client::{fresh_token, unexpected},
-    queries::paged,
-};
+use crate::{Client, client::fresh_token};
 
 impl Client {
     /// Creates a token that may do what `scope` says, for `life` or until it is revoked. This client
@@ -22,34 +18,17 @@ impl Client {
         life: Option<Duration>,
     ) -> Result<(Token, TokenInfo)> {
         let (token, id, name) = (fresh_token(), TokenId(rand::random()), name.to_owned());
-        let info =
-            token_in(self.call(Request::CreateToken { token, id, name, scope, life }).await?)?;
+        let info = self.typed_call(Request::CreateToken { token, id, name, scope, life }).await?;
         Ok((self.coordinators().token().derive(&id.to_string()), info))
     }
 
     /// Every token that was ever created, by id. A scoped token is told only of itself.
     pub fn list_tokens(&self) -> BoxStream<'static, Result<TokenInfo>> {
-        let client = self.clone();
-        paged(move |after| {
-            let client = client.clone();
-            async move {
-                match client.call(Request::ListTokens { after }).await? {
-                    Response::Tokens(page) => Ok(page),
-                    other => Err(unexpected(&other)),
-                }
-            }
-        })
+        self.paged(|after| Request::ListTokens { after })
     }
 
     /// Revokes a token for good. Its jobs go on unless `cancel_jobs` is set.
     pub async fn revoke_token(&self, id: TokenId, cancel_jobs: bool) -> Result<TokenInfo> {
-        token_in(self.call(Request::RevokeToken { id, cancel_jobs }).await?)
-    }
-}
-
-fn token_in(response: Response) -> Result<TokenInfo> {
-    match response {
-        Response::Token(token) => Ok(*token),
-        other => Err(unexpected(&other)),
+        self.typed_call(Request::RevokeToken { id, cancel_jobs }).await
     }
 }

@@ -10,9 +10,7 @@ use regrow_proto::data::PIECE_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncSeekExt};
 
 use crate::{
-    Client, Progress,
-    client::{Retry, fresh_token, unexpected},
-    local_failure,
+    Client, Progress, client::fresh_token, local_failure, responses::unexpected, retry::Retry,
 };
 
 /// A large upload may outlast the client's patience in one try. It still gets this many.
@@ -100,10 +98,7 @@ impl Client {
 
     /// Gives the error that an upload to `path` would be refused with now, if there is one.
     pub async fn check_upload(&self, path: &FilePath) -> Result<()> {
-        match self.call(Request::CheckUpload { path: path.clone() }).await? {
-            Response::Done => Ok(()),
-            other => Err(unexpected(&other)),
-        }
+        self.typed_call(Request::CheckUpload { path: path.clone() }).await
     }
 
     pub(crate) async fn put(
@@ -151,10 +146,7 @@ impl Client {
         only_if: Precondition,
     ) -> Result<UploadTicket> {
         let host = self.host.as_deref().unwrap_or_default().to_owned();
-        match self.call(Request::BeginUpload { path: path.clone(), size, host, only_if }).await? {
-            Response::Upload(ticket) => Ok(ticket),
-            other => Err(unexpected(&other)),
-        }
+        self.typed_call(Request::BeginUpload { path: path.clone(), size, host, only_if }).await
     }
 
     /// Has the ticket's worker make the bytes durable, and gives the request that commits them.
