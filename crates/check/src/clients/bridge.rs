@@ -3,7 +3,10 @@
 
 use std::{
     env, fs,
-    os::{fd::OwnedFd, unix::net::UnixListener},
+    os::{
+        fd::{IntoRawFd, OwnedFd},
+        unix::net::UnixListener,
+    },
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -61,8 +64,10 @@ impl Bridge {
         token: Token,
     ) -> anyhow::Result<(Self, Child)> {
         let config = Config::read(&place.config)?;
-        let [script, socket] =
-            ["py", "socket"].map(|it| place.history.join(name).with_extension(it));
+        let script = place.history.join(name).with_extension("py");
+        // A socket's path must be short, and the history's may not be. The folder stays open for good.
+        let folder = fs::File::open(&place.history)?.into_raw_fd();
+        let socket = PathBuf::from(format!("/proc/self/fd/{folder}/{name}.socket"));
         fs::write(&script, include_str!("bridge.py"))?;
         let venv = env::var_os("REGROW_PYTHON_VENV").map(PathBuf::from);
         let mut command = Command::new(venv.map_or("python3".into(), |it| it.join("bin/python")));
