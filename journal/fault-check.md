@@ -204,3 +204,31 @@ has a sealed frame too.
 **A failure that did not come back.** `test_s3fs_treats_a_bucket_as_a_file_system` failed once under load, and its cause was not
 recorded. `7a54eea`, which lets a refused writer finish sending, came minutes later and is only a guess at it. On `90f6c51` the
 test passed 14 times of 14 on one core shared with six busy loops, and all 39 S3 tests passed twice on two cores with six.
+
+## S3, Python, overwrites, tokens and TLS
+
+These came after the check, and had only tests of their own. They had to meet the same faults, on the same paths as
+the Rust clients, without taking load or faults from those.
+
+**How Python joins the history.** A Python client could have written its own, but would then need the digest, large blobs and
+the format a second time. Instead a Rust client draws and records each call, and a Python process makes it. The recorded
+times enclose the real ones, so an order that exists is never missed. boto3 came for free that way, and `object_store` was not
+used: it turns a 404 and a 412 into other errors, and retries a 409. The two clients are added to the five, and the gateway's faults are
+drawn apart and run beside the rounds, so a seed deals the rounds that it did before.
+
+**Overwrites with no answer** could each take effect at any time and be wiped out unseen, which would have the search try every
+subset of them. The model forbids wiping one out unseen, since it may as well come last. A client also waits 2 s after
+such a write, because a gateway that is down refuses at once. Both were built in from the start; the search was not tried without them.
+
+| seed | faults for | | faults | operations | S3 | Python | Python jobs | overwrites | token probes | violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 203 | 4 min | | 92 | 311,437 | 11,559 | 19,450 | 60 | 3,240 | 1,519 | 0 |
+| 204 | 4 min | TLS | 91 | 145,640 | 13,132 | 22,869 | 135 | 3,875 | 1,520 | 0 |
+| 1 | 2 min | 2 cores | 46 | 76,917 | 4,824 | 8,119 | 15 | 1,081 | 652 | 0 |
+
+The three new planted bugs were each caught in a minute of faults: a short ranged GET 64 times, an ignored `If-Match` in 8
+folders, and a revoked token 73 times.
+
+**What it showed.** No violation. [s3.md](../docs/s3.md) said that after a 503 "a HEAD tells" whether a write was saved. Nothing
+recalls a commit that is on its way, so the checker lets one land late, and the page now says so. And with three writers
+overwriting one path without pause, 25% of Python's whole-file reads raised `TryAgain`, where the gateway would open the path again.
