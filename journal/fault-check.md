@@ -224,6 +224,7 @@ such a write, because a gateway that is down refuses at once. Both were built in
 |---|---|---|---|---|---|---|---|---|---|---|
 | 203 | 4 min | | 92 | 311,437 | 11,559 | 19,450 | 60 | 3,240 | 1,519 | 0 |
 | 204 | 4 min | TLS | 91 | 145,640 | 13,132 | 22,869 | 135 | 3,875 | 1,520 | 0 |
+| 205 | 5 min | | 121 | 322,117 | 19,131 | 30,971 | 216 | 4,723 | 2,099 | 0 |
 | 1 | 2 min | 2 cores | 46 | 76,917 | 4,824 | 8,119 | 15 | 1,081 | 652 | 0 |
 
 The three new planted bugs were each caught in a minute of faults: a short ranged GET 64 times, an ignored `If-Match` in 8
