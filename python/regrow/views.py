@@ -40,6 +40,7 @@ class LineageStage:
     files: int
     files_durable: int
     files_in_memory: int
+    files_lost: int
 
 
 @dataclass(frozen=True)

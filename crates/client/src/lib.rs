@@ -26,6 +26,7 @@ pub mod data;
 mod download;
 mod job_file;
 mod jobs;
+pub mod json;
 mod namespace;
 mod program;
 mod read;

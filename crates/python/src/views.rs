@@ -1,7 +1,8 @@
 //! The cluster's answers as plain values, with the fields of the classes in `regrow.views`.
 
 use pyo3::prelude::*;
-use regrow_core::{ClusterStatus, Error, FileInfo, JobInfo, JobState, Lineage};
+pub(crate) use regrow_client::json::{file, lineage};
+use regrow_core::{ClusterStatus, Error, JobInfo, JobState};
 use serde_json::{Value, json};
 
 /// Dictionaries, lists, strings and numbers.
@@ -9,42 +10,10 @@ pub(crate) fn to_python<'py>(py: Python<'py>, value: &Value) -> PyResult<Bound<'
     Ok(pythonize::pythonize(py, value)?)
 }
 
-pub(crate) fn file(file: &FileInfo) -> Value {
-    json!({
-        "id": file.id.to_string(),
-        "size": file.content.size.0,
-        "digest": file.content.digest.to_string(),
-        "durable": file.durable,
-        "exposure_s": file.exposure.as_secs_f64(),
-        "holders": file.holders,
-    })
-}
-
-pub(crate) fn lineage(lineage: &Lineage) -> Value {
-    Value::from_iter(lineage.stages.iter().map(|stage| {
-        json!({
-            "id": stage.id,
-            "name": stage.name,
-            "job": stage.job,
-            "recipe": stage.recipe.map(|id| id.to_string()),
-            "command": stage.command,
-            "parents": stage.parents,
-            "tasks_needed": stage.tasks_needed,
-            "charge_s": stage.charge.as_secs_f64(),
-            "files": stage.files,
-            "files_durable": stage.files_durable,
-            "files_in_memory": stage.files_in_memory,
-        })
-    }))
-}
-
 pub(crate) fn job(job: &JobInfo) -> Value {
-    let (state, failure) = match &job.state {
-        JobState::Queued => ("queued", None),
-        JobState::Running => ("running", None),
-        JobState::Succeeded => ("succeeded", None),
-        JobState::Cancelled => ("cancelled", None),
-        JobState::Failed(failure) => ("failed", Some(failure)),
+    let failure = match &job.state {
+        JobState::Failed(failure) => Some(failure),
+        _ => None,
     };
     let failure = failure.map(|failure| {
         let Error { kind, message } = &failure.error;
@@ -56,7 +25,7 @@ pub(crate) fn job(job: &JobInfo) -> Value {
     json!({
         "id": job.id,
         "name": job.name,
-        "state": state,
+        "state": job.state.name(),
         "failure": failure,
         "elapsed_s": job.elapsed.as_secs_f64(),
         "tasks": job.tasks,

@@ -17,14 +17,7 @@ pub(crate) trait View {
 
 impl View for FileInfo {
     fn json(&self) -> Value {
-        json!({
-            "id": self.id.to_string(),
-            "size": self.content.size,
-            "digest": self.content.digest.to_string(),
-            "durable": self.durable,
-            "exposure_s": self.exposure.as_secs_f64(),
-            "holders": self.holders,
-        })
+        regrow_client::json::file(self)
     }
 
     fn text(&self) -> String {
@@ -45,23 +38,7 @@ fn file_fields(file: &FileInfo) -> Vec<(&'static str, String)> {
 
 impl View for Lineage {
     fn json(&self) -> Value {
-        let stage = |stage: &LineageStage| {
-            json!({
-                "id": stage.id,
-                "name": stage.name,
-                "job": stage.job,
-                "recipe": stage.recipe.map(|id| id.to_string()),
-                "command": stage.command,
-                "parents": stage.parents,
-                "tasks_needed": stage.tasks_needed,
-                "charge_s": stage.charge.as_secs_f64(),
-                "files": stage.files,
-                "files_durable": stage.files_durable,
-                "files_in_memory": stage.files_in_memory,
-                "files_lost": stage.files_lost,
-            })
-        };
-        json!({ "file": self.file.json(), "stages": Value::from_iter(self.stages.iter().map(stage)) })
+        json!({ "file": self.file.json(), "stages": regrow_client::json::lineage(self) })
     }
 
     fn text(&self) -> String {
