@@ -21,6 +21,8 @@ use tokio::{sync::watch, time::Instant};
 
 use crate::network::{self, Cut};
 
+/// Every coordinator of a cluster of three.
+pub(crate) const ALL: &[usize] = &[0, 1, 2];
 const SETUP_VARIABLE: &str = "REGROW_TEST_COORDINATOR";
 /// For what must happen. Generous, since tests assert no speeds.
 const DEADLINE: Duration = Duration::from_secs(90);

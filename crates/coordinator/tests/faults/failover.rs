@@ -1,60 +1,16 @@
-//! Losing the leader, and what reaches a coordinator's socket.
+//! Losing the leader.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use parking_lot::Mutex;
 use regrow_core::{JobSpec, Naming, RecipeRef, Request, RequestToken, Response, StageSpec};
-use regrow_proto::{Token, admin::AdminRequest, control};
+use regrow_proto::control;
 use rustix::process::Signal;
-use tokio::{io::AsyncWriteExt, net::TcpStream, task::JoinSet};
 use tonic::Code;
 
-use crate::cluster::{Cluster, eventually, read, write};
-
-const ALL: &[usize] = &[0, 1, 2];
-
-/// Clients that write without pause to whoever answers, and note what was acknowledged.
-pub(crate) struct Load {
-    acknowledged: Arc<Mutex<Vec<String>>>,
-    writers: JoinSet<()>,
-}
-
-impl Load {
-    pub(crate) fn start(cluster: &Cluster) -> Self {
-        let mut load = Self { acknowledged: Arc::default(), writers: JoinSet::new() };
-        for writer in 0..2 * cluster.configs.len() {
-            let mut client = cluster.client(writer / 2);
-            let acknowledged = load.acknowledged.clone();
-            load.writers.spawn(async move {
-                for number in 0.. {
-                    let name = format!("w{writer}-{number}");
-                    if let Ok(answer) = client.call(write(&name, 0)).await {
-                        answer.into_inner().unwrap();
-                        acknowledged.lock().push(name);
-                    }
-                    tokio::time::sleep(Duration::from_millis(2)).await;
-                }
-            });
-        }
-        load
-    }
-
-    pub(crate) async fn goes_on(&self) {
-        let goal = self.acknowledged.lock().len() + 50;
-        eventually("writes", async || (self.acknowledged.lock().len() >= goal).then_some(())).await;
-    }
-
-    pub(crate) async fn assert_none_lost(mut self, cluster: &Cluster, among: &[usize]) {
-        self.writers.abort_all();
-        while let Some(Err(ended)) = self.writers.join_next().await {
-            assert!(ended.is_cancelled(), "{ended}");
-        }
-        let names = std::mem::take(&mut *self.acknowledged.lock());
-        for name in names {
-            cluster.assert_has(among, &name).await;
-        }
-    }
-}
+use crate::{
+    cluster::{ALL, Cluster, eventually, read, write},
+    load::Load,
+};
 
 #[tokio::test]
 async fn no_acknowledged_write_is_lost_when_leaders_are_killed_under_load() {
@@ -174,31 +130,4 @@ async fn a_leader_carries_on_when_its_only_follower_comes_back() {
     cluster.signal(1 - leader, Signal::CONT);
     load.goes_on().await;
     load.assert_none_lost(&cluster, &[0, 1]).await;
-}
-
-#[tokio::test]
-async fn garbage_and_wrong_tokens_harm_nothing() {
-    let cluster = Cluster::of(1).await;
-    let address = &cluster.configs[0].listen;
-    for preface in [&b""[..], b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"] {
-        let garbage: Vec<u8> = (0..100_000).map(|_| rand::random()).collect();
-        let mut socket = TcpStream::connect(address).await.unwrap();
-        _ = socket.write_all(&[preface, &garbage].concat()).await;
-    }
-    let stranger = control::channel(address, &Token::generate(), None).unwrap();
-    for route in ["/regrow.Coordinator/Call", "/regrow.Peer/Append", "/regrow.Peer/Survey"] {
-        let member = control::channel(address, &cluster.token, None).unwrap();
-        for (channel, code) in
-            [(stranger.clone(), Code::Unauthenticated), (member, Code::InvalidArgument)]
-        {
-            let mut client = tonic::client::Grpc::new(channel);
-            client.ready().await.unwrap();
-            let codec = regrow_proto::codec::Postcard::<_, ()>::default();
-            let refusal =
-                client.unary(tonic::Request::new([255_u8; 30]), route.parse().unwrap(), codec);
-            assert_eq!(refusal.await.unwrap_err().code(), code, "{route}");
-        }
-    }
-    assert!(cluster.admin(0, AdminRequest::Describe).await.unwrap().is_leader);
-    cluster.write(&[0], "after").await;
 }

@@ -5,9 +5,11 @@
 
 mod cluster;
 mod failover;
+mod load;
 mod membership;
 mod network;
 mod restarts;
 mod sessions;
 mod speed;
 mod stalls;
+mod strangers;

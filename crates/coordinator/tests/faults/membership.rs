@@ -5,7 +5,7 @@ use std::time::Duration;
 use regrow_core::ErrorKind;
 use regrow_proto::admin::AdminRequest;
 
-use crate::{cluster::Cluster, failover::Load};
+use crate::{cluster::Cluster, load::Load};
 
 #[tokio::test]
 async fn a_cluster_is_created_only_on_request_and_only_once() {

@@ -6,11 +6,9 @@ use regrow_core::ByteCount;
 use regrow_proto::admin::AdminRequest;
 
 use crate::{
-    cluster::{Cluster, WATCH_TIME, eventually, read, write},
-    failover::Load,
+    cluster::{ALL, Cluster, WATCH_TIME, eventually, read, write},
+    load::Load,
 };
-
-const ALL: &[usize] = &[0, 1, 2];
 
 #[tokio::test]
 async fn a_lone_coordinator_restarts_by_itself() {

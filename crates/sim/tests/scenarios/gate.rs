@@ -71,7 +71,7 @@ fn one_huge_cut_does_not_keep_the_link_from_other_jobs() {
     let mut world = World::new(config);
     run(&mut world, chain(1, 1, "/approved"));
     let writing = |bytes, mut stages: Vec<regrow_core::StageSpec>| {
-        let arguments = stage("", 1, Work { bytes, ..WORK }, vec![]).arguments;
+        let arguments = Work { bytes, ..WORK }.arguments();
         stages.iter_mut().for_each(|link| link.arguments = arguments.clone());
         stages
     };

@@ -39,7 +39,7 @@ fn the_durable_file_that_a_rebuild_would_start_from_outstays_deleted_ancestors()
     world.write("/data/in", MIB).unwrap();
     let mut stages = vec![stage("0", 1, WORK, vec![stored("/data/in")])];
     for number in 1..8 {
-        let parent = regrow_sim::input(&(number - 1).to_string(), regrow_core::Mapping::OneToOne);
+        let parent = input(&(number - 1).to_string(), Mapping::OneToOne);
         stages.push(stage(&number.to_string(), 1, WORK, vec![parent]));
     }
     stages[7] = kept_in("/out", stages[7].clone());
@@ -55,7 +55,7 @@ fn the_small_results_of_a_shuffle_that_does_not_fit_are_saved_rather_than_regrow
     let mut world = World::new(config);
     let mut split = stage("split", 32, Work { bytes: ByteCount::mib(16), ..WORK }, vec![]);
     split.outputs = 32;
-    let parts = regrow_sim::input("split", regrow_core::Mapping::Shuffle);
+    let parts = input("split", Mapping::Shuffle);
     let sum = stage("sum", 32, Work { bytes: ByteCount::mib(2), ..WORK }, vec![parts]);
     run(&mut world, vec![split, kept_in("/out", sum)]);
 
@@ -119,7 +119,7 @@ fn room_is_made_before_a_task_is_sent_so_that_it_is_not_made_twice() {
     run(&mut world, vec![kept_in("/small", stage("small", 2, writing(1), vec![]))]);
     let mut stages = chain(6, 1, "/out");
     for link in &mut stages {
-        link.arguments = stage("", 1, writing(7), vec![]).arguments;
+        link.arguments = writing(7).arguments();
     }
     run(&mut world, stages);
 
