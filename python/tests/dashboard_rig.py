@@ -3,12 +3,11 @@
 import json
 import shutil
 import tempfile
-import urllib.error
-import urllib.request
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
+from asking import get
 from playwright.sync_api import Browser, ConsoleMessage, Page, Request, expect, sync_playwright
 
 import regrow
@@ -88,15 +87,9 @@ def ask(cluster: regrow.LocalCluster, *arguments: str) -> Any:
 
 
 def fetch(url: str, token: str | None) -> tuple[int, Any]:
-    headers = {} if token is None else {"Authorization": f"Bearer {token}"}
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        with opener.open(
-            urllib.request.Request(url, headers=headers), timeout=PATIENCE_S
-        ) as answer:
-            return answer.status, json.load(answer)
-    except urllib.error.HTTPError as refusal:
-        return refusal.code, json.load(refusal)
+    status, text = get(url, token, timeout_s=PATIENCE_S)
+    assert status, text
+    return status, json.loads(text)
 
 
 def stage(name: str, script: str, *inputs: tuple[str, str], **keys: Any) -> dict[str, Any]:

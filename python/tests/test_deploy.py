@@ -15,7 +15,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from watching import GUIDE, PATIENCE_S, ROOT, eventually, get, prometheus
+from asking import get
+from watching import GUIDE, PATIENCE_S, ROOT, eventually, prometheus
 
 from regrow import _binary
 
@@ -75,7 +76,7 @@ class Fleet:
         for machine in self.running:
             http = re.search(r'http = "(.*)"', self.settings(machine).read_text())[1]
             url, ca = f"https://{http}/health/ready", self.dir / "pki/ca.pem"
-            eventually(f"{machine} is ready", lambda url=url, ca=ca: get(url, ca=ca)[0] == 200)
+            eventually(lambda url=url, ca=ca: get(url, ca=ca)[0] == 200, f"{machine} is ready")
 
     def shell(self, line: str) -> str:
         environment = {
@@ -101,7 +102,7 @@ class Fleet:
             status.update(json.loads(self.shell("regrow status --json")))
             return status["serving"]
 
-        eventually("there is a leader", has_leader)
+        eventually(has_leader, "there is a leader")
         return status
 
     def work(self, name: str) -> None:
@@ -196,7 +197,7 @@ def stop_and_restore(fleet: Fleet) -> None:
         output = "/b/sums"
     """)
     kept, job = fleet.outputs(), fleet.shell("regrow submit job.toml").strip()
-    eventually("the job is under way", lambda: "part" in fleet.shell("regrow ls /b/sums/"))
+    eventually(lambda: "part" in fleet.shell("regrow ls /b/sums/"), "the job is under way")
     fleet.stop(*MACHINES)
     disks = {machine: fleet.dir / machine / "var" for machine in ["c1", "c2", "c3", "d1"]}
     for machine, disk in disks.items():
@@ -249,7 +250,7 @@ def replace_nodes(fleet: Fleet) -> None:
         settings.write_text(settings.read_text().replace(fleet.address("c3"), fleet.address("c4")))
 
     fleet.running.pop("w2").kill()
-    eventually("w2 is missed", lambda: re.search(r"w2 .*DOWN", fleet.shell("regrow status")))
+    eventually(lambda: re.search(r"w2 .*DOWN", fleet.shell("regrow status")), "w2 is missed")
     fleet.shell("regrow drain w2")
     assert "w2" not in [node["name"] for node in fleet.status()["nodes"]]
 

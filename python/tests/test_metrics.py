@@ -9,8 +9,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from asking import get
 from prometheus_client.parser import text_string_to_metric_families
-from watching import GUIDE, ROOT, eventually, get, prometheus
+from watching import GUIDE, ROOT, eventually, prometheus
 
 import regrow
 
@@ -42,7 +43,7 @@ def becomes(url: str, token: str, status: int, reason: str) -> None:
         answer = get(f"{url}/health/ready", token)
         return answer[0] == status and reason in answer[1]
 
-    eventually(f"{url} gives {status} and {reason!r}", is_so)
+    eventually(is_so, f"{url} gives {status} and {reason!r}")
     assert get(f"{url}/health/ready") == (status, "")
     assert get(f"{url}/health/live") == (200, "")
     assert f"\nregrow_ready {int(status == 200)}" in get(f"{url}/metrics", token)[1]
@@ -144,7 +145,7 @@ def test_without_a_majority_only_durable_storage_is_ready() -> None:
         becomes(url["durable"], token, 200, "ready")
 
         os.kill(follower["pid"], signal.SIGKILL)
-        eventually("it is gone", lambda: get(url[follower["name"]])[0] == 0)
+        eventually(lambda: get(url[follower["name"]])[0] == 0, "it is gone")
         config = cluster.dir / "nodes" / follower["name"] / "config.toml"
         restarted = subprocess.Popen([cluster.binary, "coordinator", "--config", config])
         try:
@@ -210,7 +211,7 @@ def test_json_logs_name_their_node_and_hold_no_token_however_much_they_say(
             assert all(get(f"{url}/metrics", token.strip())[0] == 200 for token in tokens)
         cluster.kill("worker-1")
         log = cluster.dir / "nodes/coordinator-0/log"
-        eventually("the loss is logged", lambda: "a worker was lost" in log.read_text())
+        eventually(lambda: "a worker was lost" in log.read_text(), "the loss is logged")
         cluster.command("down", "--dir", cluster.dir)
 
         events = []

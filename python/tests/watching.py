@@ -1,44 +1,22 @@
-"""Asks nodes' HTTP ports, and runs the real Prometheus."""
+"""What the tests of the operator's guide share: its text, and the real Prometheus."""
 
 import json
 import socket
-import ssl
 import subprocess
-import time
-import urllib.error
 import urllib.parse
-import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
+
+import waiting
+from asking import get
 
 ROOT = Path(__file__).parents[2]
 GUIDE = (ROOT / "docs/operations.md").read_text()
 PATIENCE_S = 120
-
-
-def eventually(what: str, has_happened: Callable[[], object]) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not has_happened():
-        assert time.monotonic() < deadline, f"it never happened that {what}"
-        time.sleep(0.1)
-
-
-def get(url: str, token: str | None = None, ca: Path | None = None) -> tuple[int, str]:
-    """The status and the text of the answer. The status is 0 if there is none."""
-    headers = {"Authorization": f"Bearer {token}"} if token is not None else {}
-    https = urllib.request.HTTPSHandler(
-        context=ssl.create_default_context(cafile=ca) if ca else None
-    )
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), https)
-    try:
-        with opener.open(urllib.request.Request(url, headers=headers), timeout=30) as answer:
-            return answer.status, answer.read().decode()
-    except urllib.error.HTTPError as refusal:
-        return refusal.code, refusal.read().decode()
-    except OSError as error:
-        return 0, str(error)
+eventually = partial(waiting.eventually, patience_s=PATIENCE_S, period_s=0.1)
 
 
 class Prometheus:
@@ -51,19 +29,19 @@ class Prometheus:
         return json.loads(text)["data"]["result"]
 
     def sees(self, expression: str) -> None:
-        eventually(expression, lambda: self.query(expression))
+        eventually(lambda: self.query(expression), expression)
 
 
 @contextmanager
 def prometheus(config: Path, scratch: Path) -> Iterator[Prometheus]:
     # Nothing else binds or connects from this address, so its free port stays free.
-    with socket.create_server(("127.0.77.9", 0)) as spare:
+    with socket.create_server(("127.0.77.19", 0)) as spare:
         address = "{}:{}".format(*spare.getsockname())
     flags = [f"--config.file={config}", f"--storage.tsdb.path={scratch}", "--log.level=warn"]
     process = subprocess.Popen(["prometheus", f"--web.listen-address={address}", *flags])
     try:
         server = Prometheus(address)
-        eventually("Prometheus is ready", lambda: get(f"{server.url}/-/ready")[0] == 200)
+        eventually(lambda: get(f"{server.url}/-/ready")[0] == 200, "Prometheus is ready")
         yield server
     finally:
         process.kill()

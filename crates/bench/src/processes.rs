@@ -4,7 +4,6 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use regrow_core::ByteCount;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
@@ -33,12 +32,6 @@ pub(crate) fn disk_use(folder: &Path) -> ByteCount {
         Err(_) => ByteCount::ZERO,
     };
     fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
-}
-
-/// The usual 1,024 descriptors are too few for a thousand workers' connections.
-pub(crate) fn raise_descriptor_limit() -> Result<()> {
-    let limit = getrlimit(Resource::Nofile);
-    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
 }
 
 /// Asks until `has_happened` says yes.

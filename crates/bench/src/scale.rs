@@ -47,7 +47,7 @@ struct Measured {
 }
 
 pub(crate) async fn run(Arguments { nodes, jobs }: Arguments) -> Result<()> {
-    processes::raise_descriptor_limit()?;
+    regrow::descriptors::raise_limit()?;
     let most = nodes - Options::with_workers(0).nodes() as u32;
     let mut runs = Vec::new();
     for workers in WORKERS_ON_THE_WAY.into_iter().filter(|&workers| workers < most).chain([most]) {

@@ -77,7 +77,7 @@ pub(super) struct Bulk {
 
 impl Rig {
     pub(super) async fn start(workers: u32, window: Duration) -> Result<Self> {
-        processes::raise_descriptor_limit()?;
+        regrow::descriptors::raise_limit()?;
         let scratch = Scratch::new_in(&std::env::temp_dir())?;
         let options = Options {
             durable_rate: DURABLE_RATE,

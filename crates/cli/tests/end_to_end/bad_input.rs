@@ -15,7 +15,7 @@ use regrow_proto::{
     data::{self, DataReply, DataRequest, Greeting},
 };
 
-use crate::harness::{PATIENCE, Site, finish, items, noise};
+use crate::harness::{PATIENCE, Site, block_on, finish, items, noise};
 
 fn assert_nothing_saved_or_harmed(site: &Site) {
     assert_eq!(site.list("/"), [""; 0]);
@@ -132,10 +132,6 @@ fn a_program_that_crashes_hangs_or_writes_nothing_saves_nothing() {
     assert_nothing_saved_or_harmed(&site);
 }
 
-fn block_on<T>(work: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work)
-}
-
 fn client(site: &Site) -> Client {
     site.cluster.client().unwrap()
 }
@@ -156,7 +152,7 @@ fn more_recipes_than_a_message_holds_are_all_listed() {
             client.add_recipe(&format!("r{number}"), recipe).await.unwrap();
         }
     });
-    assert_eq!(crate::harness::items(&site.json("recipe ls")).len(), 70);
+    assert_eq!(items(&site.json("recipe ls")).len(), 70);
 }
 
 #[test]

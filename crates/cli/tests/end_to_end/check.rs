@@ -2,13 +2,11 @@
 
 use std::{fs, path::PathBuf};
 
-use regrow::local::Role;
-
 use crate::harness::{Site, noise};
 
 /// The file in which the durable service keeps the largest object.
 fn largest_object(site: &Site) -> PathBuf {
-    let bucket = site.cluster.data_dir(&site.cluster.role(Role::Durable)[0]).join("buckets/regrow");
+    let bucket = site.cluster.data_dir(&site.storage()[0]).join("buckets/regrow");
     let files = fs::read_dir(bucket).unwrap().map(|entry| entry.unwrap().path());
     files.max_by_key(|file| file.metadata().unwrap().len()).unwrap()
 }
@@ -21,7 +19,7 @@ fn a_check_finds_a_damaged_checkpoint_and_a_missing_one() {
     site.put("/b/large", noise(1, 1 << 20));
     assert_eq!(site.json("check --verify")["checkpoints"], 71);
 
-    let (object, durable) = (largest_object(&site), site.cluster.role(Role::Durable));
+    let (object, durable) = (largest_object(&site), site.storage());
     let mut bytes = fs::read(&object).unwrap();
     bytes[500_000] ^= 1;
     fs::write(&object, bytes).unwrap();

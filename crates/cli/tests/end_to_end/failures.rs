@@ -6,23 +6,13 @@ use regrow::local::{Node, Role};
 
 use crate::{
     harness::{Site, User, eventually, items, noise},
-    pipeline::Pipeline,
+    pipeline::{Pipeline, SHORT},
 };
-
-const SHORT: Pipeline = Pipeline { stages: 8, work: 0, keep_all: false };
-
-fn total(site: &Site, name: &str) -> u64 {
-    site.json("status")["totals"][name].as_u64().unwrap()
-}
-
-fn storage(site: &Site) -> Vec<Node> {
-    site.cluster.role(Role::Durable)
-}
 
 /// Leaves the results of [`SHORT`] under `/b` only in memory, and durable storage paused.
 fn make_files_that_are_only_in_memory(site: &Site) {
     Pipeline::prepare(site);
-    site.cluster.pause(&storage(site)).unwrap();
+    site.cluster.pause(&site.storage()).unwrap();
     site.submit_and_wait(&SHORT.job("/b")).succeeds();
     for path in SHORT.results("/b") {
         let file = site.json(&format!("stat {path}"));
@@ -33,11 +23,11 @@ fn make_files_that_are_only_in_memory(site: &Site) {
 fn lose_every_worker_and_read_everything_back(site: &Site) {
     make_files_that_are_only_in_memory(site);
     site.cluster.kill(&site.workers()).unwrap();
-    site.cluster.resume(&storage(site)).unwrap();
+    site.cluster.resume(&site.storage()).unwrap();
     site.up_again();
 
     SHORT.assert_result(site, "/b");
-    assert!(total(site, "tasks_rebuilt") >= 4 * 8, "every task is needed, so each ran again");
+    assert!(site.counted("tasks_rebuilt") >= 4 * 8, "every task is needed, so each ran again");
 }
 
 #[test]
@@ -66,13 +56,13 @@ fn every_file_is_read_back_after_every_coordinator_is_killed_at_once() {
     let before = site.json("ls /");
 
     site.cluster.kill(&site.cluster.role(Role::Coordinator)).unwrap();
-    site.cluster.resume(&storage(&site)).unwrap();
+    site.cluster.resume(&site.storage()).unwrap();
     site.up_again();
 
     assert_eq!(site.json("ls /"), before);
     assert!(site.read("/up/kept") == noise(1, 100_000));
     SHORT.assert_result(&site, "/b");
-    assert_eq!(total(&site, "tasks_rebuilt"), 0, "the workers still had every file");
+    assert_eq!(site.counted("tasks_rebuilt"), 0, "the workers still had every file");
     site.assert_unharmed();
 }
 
@@ -86,7 +76,7 @@ fn every_file_is_read_back_after_every_node_is_killed_at_once() {
 
     assert_eq!(site.json("ls /"), before);
     SHORT.assert_result(&site, "/b");
-    assert!(total(&site, "tasks_rebuilt") >= 4 * 8);
+    assert!(site.counted("tasks_rebuilt") >= 4 * 8);
 }
 
 #[test]
@@ -98,7 +88,7 @@ fn a_file_regrows_through_ancestors_whose_paths_were_removed_and_reused() {
     };
     site.put("/b/0", "source\n");
     step("/b/0", "/b/warm-up");
-    site.cluster.pause(&storage(&site)).unwrap();
+    site.cluster.pause(&site.storage()).unwrap();
     step("/b/0", "/b/1");
     step("/b/1", "/b/2");
     step("/b/2", "/b/3");
@@ -108,11 +98,11 @@ fn a_file_regrows_through_ancestors_whose_paths_were_removed_and_reused() {
     assert_eq!(items(&site.json("lineage /b/3")["stages"]).len(), 4);
 
     site.cluster.kill(&site.workers()).unwrap();
-    site.cluster.resume(&storage(&site)).unwrap();
+    site.cluster.resume(&site.storage()).unwrap();
     site.up_again();
 
     assert_eq!(site.text("/b/3"), "source\nstep\nstep\nstep\n");
-    assert!(total(&site, "tasks_rebuilt") >= 3);
+    assert!(site.counted("tasks_rebuilt") >= 3);
     assert_eq!(site.list("/b/"), ["/b/1", "/b/3", "/b/warm-up"]);
 }
 
@@ -182,7 +172,7 @@ fn the_gate_holds_a_job_back_rather_than_let_exposure_pass_the_budget() {
         }
     };
     Pipeline::prepare(&site);
-    site.cluster.pause(&storage(&site)).unwrap();
+    site.cluster.pause(&site.storage()).unwrap();
     let job = site.submit(&pipeline.job("/b"));
     let state = || site.json(&format!("job show {job}"))["state"].clone();
 
@@ -192,7 +182,7 @@ fn the_gate_holds_a_job_back_rather_than_let_exposure_pass_the_budget() {
         site.json("status")["checkpoints"]["tasks_held"].as_u64() > Some(0)
     });
     assert_within_budget();
-    site.cluster.resume(&storage(&site)).unwrap();
+    site.cluster.resume(&site.storage()).unwrap();
     eventually("the job ends", || {
         assert_within_budget();
         state() != "running"
@@ -207,13 +197,13 @@ fn a_drained_worker_can_be_turned_off_with_nothing_to_regrow() {
     make_files_that_are_only_in_memory(&site);
     let holder = site.json(&format!("stat {}", SHORT.results("/b")[0]))["holders"][0].clone();
     let holder = holder.as_str().unwrap();
-    site.cluster.resume(&storage(&site)).unwrap();
+    site.cluster.resume(&site.storage()).unwrap();
 
     site.regrow(&format!("drain {holder}")).succeeds();
     site.cluster.kill(&site.cluster.named(holder)).unwrap();
 
     SHORT.assert_result(&site, "/b");
-    assert_eq!(total(&site, "tasks_rebuilt"), 0);
+    assert_eq!(site.counted("tasks_rebuilt"), 0);
     site.up_again();
     site.assert_unharmed();
 }

@@ -69,6 +69,15 @@ impl User {
         chown(self.path(name), self.id, self.id).unwrap();
     }
 
+    /// Compiles C at home.
+    #[track_caller]
+    pub(crate) fn compile(&self, source: &str, flags: &str) {
+        self.write("source.c", source);
+        let mut compiler = Command::new("cc");
+        compiler.arg("source.c").args(flags.split(' ')).current_dir(self.path(""));
+        assert!(compiler.status().unwrap().success());
+    }
+
     /// `regrow` with the words of `line`.
     pub(crate) fn command(&self, line: &str) -> Command {
         let mut command = self.program(&self.binary);
@@ -196,6 +205,15 @@ impl Site {
         self.cluster.role(Role::Worker)
     }
 
+    pub(crate) fn storage(&self) -> Vec<Node> {
+        self.cluster.role(Role::Durable)
+    }
+
+    /// One of the totals in `status`.
+    pub(crate) fn counted(&self, total: &str) -> u64 {
+        self.json("status")["totals"][total].as_u64().unwrap()
+    }
+
     pub(crate) fn pids(&self) -> Vec<Option<u32>> {
         self.cluster.nodes().iter().map(|node| self.cluster.pid(node)).collect()
     }
@@ -311,6 +329,10 @@ pub(crate) fn eventually(what: &str, mut has_happened: impl FnMut() -> bool) {
 #[track_caller]
 pub(crate) fn items(list: &Value) -> &[Value] {
     list.as_array().unwrap()
+}
+
+pub(crate) fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work)
 }
 
 /// Bytes that do not compress.

@@ -54,13 +54,10 @@ fn memory_that_processes_share_counts_once() {
 #[test]
 fn a_spin_wait_ends_in_a_clear_error() {
     let site = Site::up("--workers 1");
-    site.write(
-        "spin.c",
+    site.compile(
         "#include <pthread.h>\nvolatile int flag; void *set(void *it) { flag = 1; return it; }\n\
          int main() { pthread_t thread; pthread_create(&thread, 0, set, 0); while (!flag); }",
+        "-pthread -o spin",
     );
-    let mut compiler = std::process::Command::new("cc");
-    compiler.args(["spin.c", "-pthread", "-o", "spin"]).current_dir(site.path(""));
-    assert!(compiler.status().unwrap().success());
     assert_ended(&site, "--bundle spin", "/program/spin", "stuck in a spin-wait");
 }

@@ -42,10 +42,6 @@ impl Site {
         self.json(&format!("stat {path}"))["durable"].as_bool().unwrap()
     }
 
-    pub(crate) fn counted(&self, total: &str) -> u64 {
-        self.json("status")["totals"][total].as_u64().unwrap()
-    }
-
     pub(crate) fn lose_all_memory(&self) {
         self.cluster.kill(&self.workers()).unwrap();
         self.up_again();

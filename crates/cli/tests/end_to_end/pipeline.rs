@@ -17,6 +17,8 @@ ways=$(echo {out} | wc -w); way=0
 for file in {out}; do way=$((way + 1)); sed -n "$way~$ways p" all > $file; done
 "#;
 
+pub(crate) const SHORT: Pipeline = Pipeline { stages: 8, work: 0, keep_all: false };
+
 pub(crate) struct Pipeline {
     pub(crate) stages: usize,
     /// How far each task counts; about a million a second.

@@ -1,6 +1,6 @@
 //! A recipe whose rerun differs is found out, by a rebuild or by an audit, and no longer trusted.
 
-use std::{collections::BTreeSet, process::Command};
+use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 
@@ -42,10 +42,7 @@ keep = "until-job-ends"
 
 fn site_with_a_fickle_recipe(flags: &str) -> Site {
     let site = Site::up(flags);
-    site.write("fickle.c", FICKLE);
-    let mut compile = Command::new("cc");
-    compile.args(["fickle.c", "-o", "fickle"]).current_dir(site.path(""));
-    assert!(compile.status().unwrap().success());
+    site.compile(FICKLE, "-o fickle");
     site.regrow("recipe add fickle -- ./fickle {out}").succeeds();
     site
 }

@@ -1,6 +1,6 @@
 //! A rebuild sees what the first run saw, whatever has become of the host and of the user's files.
 
-use std::{fs, os::unix::fs::symlink, process::Command};
+use std::{fs, os::unix::fs::symlink};
 
 use serde_json::json;
 
@@ -9,13 +9,6 @@ use crate::{
     lineage_only::stage,
 };
 
-fn compile(user: &User, source: &str, flags: &str) {
-    user.write("source.c", source);
-    let mut compiler = Command::new("cc");
-    compiler.arg("source.c").args(flags.split(' ')).current_dir(user.path(""));
-    assert!(compiler.status().unwrap().success());
-}
-
 #[test]
 fn a_file_regrows_after_its_library_is_upgraded_and_after_it_is_deleted() {
     let host = User::new();
@@ -23,12 +16,12 @@ fn a_file_regrows_after_its_library_is_upgraded_and_after_it_is_deleted() {
     let install = |version: u32| {
         host.write(&format!("runtime/plugins/{version}"), "");
         let source = format!("int version(void) {{ return {version}; }}");
-        compile(&host, &source, "-shared -o runtime/libversion.so");
+        host.compile(&source, "-shared -o runtime/libversion.so");
     };
     install(1);
     host.write("runtime/table", noise(1, 3 << 20));
     let main = r#"int printf(const char *, ...), version(void); int main() { printf("%d\n", version()); }"#;
-    compile(&host, main, &format!("-o runtime/tool -Lruntime -lversion -Wl,-rpath,{runtime}"));
+    host.compile(main, &format!("-o runtime/tool -Lruntime -lversion -Wl,-rpath,{runtime}"));
     let site = Site::up(&format!("--slots 2 --runtime {runtime}"));
     let save = |path: &str| {
         let script = format!("cd {runtime}; (./tool; ls plugins; wc -l < table) > {{out}}");
@@ -56,8 +49,7 @@ fn a_file_regrows_after_its_library_is_upgraded_and_after_it_is_deleted() {
 fn a_file_regrows_after_its_program_script_and_bundle_are_edited_and_deleted() {
     let site = Site::up("");
     let write = |word: &str| {
-        compile(
-            &site,
+        site.compile(
             &format!("int puts(const char *); int main() {{ puts(\"{word}\"); }}"),
             "-o tool",
         );

@@ -2,23 +2,17 @@
 
 use std::{fs, path::PathBuf};
 
-use regrow::local::{Node, Role};
+use regrow::local::Role;
 use serde_json::Value;
 
 use crate::{
     harness::{Site, eventually, items, noise, wait},
-    pipeline::Pipeline,
+    pipeline::{Pipeline, SHORT},
 };
-
-const SHORT: Pipeline = Pipeline { stages: 8, work: 0, keep_all: false };
-
-fn storage(site: &Site) -> Vec<Node> {
-    site.cluster.role(Role::Durable)
-}
 
 /// The objects of checkpoints, as files of the bundled service.
 fn objects(site: &Site) -> Vec<PathBuf> {
-    let bucket = site.cluster.data_dir(&storage(site)[0]).join("buckets/regrow");
+    let bucket = site.cluster.data_dir(&site.storage()[0]).join("buckets/regrow");
     let files = fs::read_dir(bucket).unwrap().map(|entry| entry.unwrap().path());
     files.filter(|file| !file.to_string_lossy().contains("%2Fmark-")).collect()
 }
@@ -31,7 +25,7 @@ fn says(answer: &Value, words: &str) -> bool {
 fn absent_storage_delays_only_the_writes_that_must_be_durable_and_they_say_why() {
     let site = Site::up("");
     Pipeline::prepare(&site);
-    site.cluster.kill(&storage(&site)).unwrap();
+    site.cluster.kill(&site.storage()).unwrap();
 
     site.write("upload", "late");
     let put = site.command("put upload /b/put").spawn().unwrap();
@@ -57,7 +51,7 @@ fn absent_storage_delays_only_the_writes_that_must_be_durable_and_they_say_why()
 fn explain_says_what_a_rebuild_would_run_and_what_a_reader_waits_for() {
     let site = Site::up("");
     Pipeline::prepare(&site);
-    site.cluster.kill(&storage(&site)).unwrap();
+    site.cluster.kill(&site.storage()).unwrap();
     site.submit_and_wait(&SHORT.job("/b")).succeeds();
     let path = &SHORT.results("/b")[0];
     let explain = || site.json(&format!("explain {path}"));
@@ -145,7 +139,7 @@ fn an_object_that_no_record_points_to_is_deleted_and_no_other() {
 fn raising_the_budget_lets_a_held_job_through_and_outlives_the_leader() {
     let site = Site::up("--budget 1s --budget-slots 1");
     Pipeline::prepare(&site);
-    site.cluster.kill(&storage(&site)).unwrap();
+    site.cluster.kill(&site.storage()).unwrap();
     let deep = Pipeline { stages: 200, work: 2000, keep_all: false };
     let job = site.submit(&deep.job("/b"));
     eventually("the gate holds it", || site.json("status")["totals"]["tasks_held"] != 0);

@@ -13,7 +13,7 @@ use regrow_core::FileRef;
 
 use crate::{
     failures::fail_in_the_middle_of_a_job,
-    harness::{Ended, PATIENCE, Running, Site, User, eventually, finish, noise},
+    harness::{Ended, PATIENCE, Running, Site, User, block_on, eventually, finish, noise},
 };
 
 const CA: &str = "cluster/tls/ca.pem";
@@ -61,10 +61,6 @@ fn send(port: SocketAddr, bytes: &[u8]) -> TcpStream {
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.write_all(bytes).unwrap();
     socket
-}
-
-fn block_on<T>(work: impl Future<Output = T>) -> T {
-    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work)
 }
 
 /// Runs `line` as a client of `site` whose configuration ends with `setting`.

@@ -2,7 +2,6 @@
 
 use std::{fs, net::TcpListener, path::PathBuf};
 
-use regrow::local::Role;
 use regrow_client::Config;
 
 use crate::harness::{Running, Site, eventually, wait};
@@ -15,7 +14,7 @@ fn warns(site: &Site) -> bool {
 
 /// Stops the durable service and moves its data away, as if its disk had not been mounted.
 fn take_disk(site: &Site) -> (PathBuf, PathBuf) {
-    let durable = site.cluster.role(Role::Durable);
+    let durable = site.storage();
     site.cluster.kill(&durable).unwrap();
     let (buckets, away) = (site.cluster.data_dir(&durable[0]).join("buckets"), site.path("away"));
     fs::rename(&buckets, &away).unwrap();
@@ -29,7 +28,7 @@ fn a_worker_with_other_storage_writes_nothing_and_is_turned_away() {
     let config = Config::read(&site.path("cluster/client.toml")).unwrap();
     let (token, coordinators) = (config.token_file.display(), config.coordinators.join(","));
     // Nothing else binds or connects from this address, so its free port stays free.
-    let other = TcpListener::bind("127.0.77.2:0").unwrap().local_addr().unwrap();
+    let other = TcpListener::bind("127.0.77.12:0").unwrap().local_addr().unwrap();
     let _other = Running::start(
         site.command(&format!("durable --dir other --token-file {token} --listen {other}")),
     );
@@ -62,7 +61,7 @@ fn nothing_is_saved_to_storage_that_was_swapped_under_the_workers() {
     eventually("status says why the run waits", || warns(&site));
     assert_eq!(site.text("/b/before"), "before", "the worker keeps its copies");
 
-    site.cluster.kill(&site.cluster.role(Role::Durable)).unwrap();
+    site.cluster.kill(&site.storage()).unwrap();
     fs::remove_dir_all(&buckets).unwrap();
     fs::rename(away, buckets).unwrap();
     site.up_again();
