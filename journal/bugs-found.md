@@ -345,3 +345,11 @@ truly lose its leader in an election, so that may have been the cause instead. N
 `regrow budget` refuses more than 1,000 years, and so does the reader of the catalog, but the request itself did not. The fuzzer
 sent a longer one, and then no leader could start. The leader now refuses it.
 Test: `a_budget_too_long_to_read_back_does_not_stop_the_next_leader`.
+
+## Two that the last reading found
+
+- **`regrow certificates` replaced the authority's key if `ca.pem` was missing,** as it is when someone moves that file to a
+  client. It now keeps the key, and makes `ca.pem` again from it.
+- **A job of 35 KB took the leader from 39 MB to 2.5 GB.** Its 1,000 stages named one recipe of 50,000 words, which counted
+  once towards the job's limit and was copied for each stage, at submission and again in every lineage. The copies are now
+  shared, each use counts, and a lineage shows the first 4 KiB of a command. The fuzzer's jobs are too small to have met this.

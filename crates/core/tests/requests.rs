@@ -98,6 +98,23 @@ fn a_small_request_for_a_job_that_is_too_large_to_log_is_refused() {
 }
 
 #[test]
+fn many_stages_that_name_one_large_recipe_are_refused_or_described_briefly() {
+    let mut core = core();
+    ask(&mut core, add_recipe(1, &["./clean", &"é".repeat(500_000)])).unwrap();
+    let mut submit = |token, count| {
+        let job = JobSpec { name: "job".into(), stages: (0..count).map(stage).collect() };
+        ask(&mut core, Request::Submit { token: RequestToken(token), job })
+    };
+    assert_eq!(submit(2, 600).map(drop).unwrap_err().kind, ErrorKind::Invalid);
+    let Ok(Response::Job(job)) = submit(3, 10) else { panic!("a small job was refused") };
+    let Ok(Response::Stages(stages)) = ask(&mut core, Request::JobStages { job: job.id }) else {
+        panic!("the job has no stages")
+    };
+    let [program, cut] = &stages[9].command[..] else { panic!("it is not of two words") };
+    assert!(program == "./clean" && cut.len() < 5000 && cut.ends_with("é…"));
+}
+
+#[test]
 fn no_upload_goes_to_a_worker_that_may_still_write_for_another_cluster() {
     let mut core = core();
     let mut begin_after_hello = |session, cluster| {

@@ -108,3 +108,15 @@ fn a_node_learns_at_its_start_what_is_wrong_with_its_folder() {
     fs::write(dir.path().join("cert.pem"), "").unwrap();
     assert!(complaint().contains("holds no certificate"), "{}", complaint());
 }
+
+#[test]
+fn an_authority_whose_certificate_was_moved_away_keeps_its_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let key = || fs::read(dir.path().join("ca-key.pem")).unwrap();
+    Authority::open_or_create(dir.path()).unwrap();
+    let first = key();
+    fs::remove_file(dir.path().join("ca.pem")).unwrap();
+
+    Authority::open_or_create(dir.path()).unwrap();
+    assert!(key() == first && dir.path().join("ca.pem").exists());
+}

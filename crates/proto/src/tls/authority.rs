@@ -34,13 +34,16 @@ impl Authority {
     /// The authority in `dir`, which is made if there is none.
     pub fn open_or_create(dir: &Path) -> io::Result<Self> {
         let (ca_file, key_file) = (dir.join(CA_FILE), dir.join(CA_KEY_FILE));
-        if !ca_file.exists() {
+        if !ca_file.try_exists()? && !key_file.try_exists()? {
             let key = KeyPair::generate().map_err(io::Error::other)?;
-            let certificate = describe_authority(&key).self_signed(&key);
             write(&key_file, &key.serialize_pem(), SECRET)?;
-            write(&ca_file, &certificate.map_err(io::Error::other)?.pem(), PUBLIC)?;
         }
         let key = KeyPair::from_pem(&read(&key_file)?).map_err(io::Error::other)?;
+        // The key cannot be replaced. Its certificate can, and vouches for the same nodes.
+        if !ca_file.try_exists()? {
+            let certificate = describe_authority(&key).self_signed(&key);
+            write(&ca_file, &certificate.map_err(io::Error::other)?.pem(), PUBLIC)?;
+        }
         let issuer = Issuer::new(describe_authority(&key), key);
         Ok(Self { issuer, certificate: read(&ca_file)? })
     }

@@ -62,13 +62,13 @@ impl Core {
         let mut earlier = BTreeMap::new();
         let mut claims = Claims::default();
         let (mut tasks, mut reads, mut bytes) = (0, 0, 0);
-        let mut recipes = BTreeSet::new();
+        let mut recipes = BTreeMap::new();
         for stage in in_reading_order(&spec.stages)? {
             let id = StageId(self.counters.last_stage.0 + 1 + planned.len() as u64);
             let in_stage = |error: Error| {
                 error.kind.because(format!("stage {:?}: {}", stage.name, error.message))
             };
-            let next = self.plan_stage(job, owner, id, stage, &earlier).map_err(in_stage)?;
+            let mut next = self.plan_stage(job, owner, id, stage, &earlier).map_err(in_stage)?;
             for claim in claims_of(&next.plan.naming) {
                 let is_own = claims.rival_of(&claim).is_none();
                 let (Claim::Path(path) | Claim::Prefix(path)) = &claim;
@@ -82,12 +82,13 @@ impl Core {
             require(tasks <= TASKS_PER_JOB_MAX && reads <= READS_PER_JOB_MAX, || {
                 "a job has at most 4 million tasks and 100 million reads; split it".into()
             })?;
-            bytes += encode(&next.plan).len();
-            if recipes.insert(next.plan.program().recipe) {
-                bytes += encode(&next.recipe).len();
-            }
+            // A recipe is logged once, but is read and checked for each stage that names it.
+            bytes += encode(&next.plan).len() + encode(&next.recipe).len();
+            let shared = recipes.entry(next.plan.program().recipe).or_insert(next.recipe);
+            next.recipe = shared.clone();
             require(bytes <= JOB_BYTES_MAX, || {
-                "a job's recipes and lists of files take at most 64 MiB; split it".into()
+                "a job's stages, each with its recipe and files, take at most 64 MiB; split it"
+                    .into()
             })?;
             let source = EdgeSource::Stage { id, tasks: *count, outputs: *outputs };
             earlier.insert(stage.name.as_str(), source);

@@ -17,6 +17,9 @@ fn lineage_input(edge: &Edge) -> LineageInput {
     LineageInput { mapping: edge.mapping, stages: stages.into_iter().collect() }
 }
 
+/// Each of thousands of stages shows its command, which may be one recipe of a megabyte.
+const COMMAND_BYTES_MAX: usize = 4 << 10;
+
 impl Core {
     pub(crate) fn describe(&self, stage: StageId) -> String {
         let plan = &self.graph[stage].plan;
@@ -77,7 +80,7 @@ impl Core {
             },
             job: program.map(|program| program.job),
             recipe: program.map(|program| program.recipe),
-            command: command.unwrap_or_default(),
+            command: shortened(command.unwrap_or_default()),
             parents: if stage.status.has_lineage { plan.parents() } else { Vec::new() },
             tasks_needed: needed.len() as u32,
             charge: self.graph.charge(id, needed),
@@ -205,4 +208,17 @@ impl Core {
         };
         format!("is held until {what}; {link}")
     }
+}
+
+fn shortened(command: Vec<String>) -> Vec<String> {
+    let (mut shown, mut room) = (Vec::new(), COMMAND_BYTES_MAX);
+    for word in command {
+        if word.len() >= room {
+            shown.push(format!("{}…", &word[..word.floor_char_boundary(room)]));
+            break;
+        }
+        room -= word.len() + 1;
+        shown.push(word);
+    }
+    shown
 }
