@@ -97,7 +97,7 @@ groups:
           summary: "Rebuilds have been pending for half an hour"
 
       - alert: RegrowRecipeQuarantined
-        expr: max(regrow_recipes_quarantined) > max(regrow_recipes_quarantined offset 1h)
+        expr: max(regrow_recipes_quarantined) > (max(regrow_recipes_quarantined offset 1h) or vector(0))
         labels: { severity: warning }
         annotations:
           summary: "A recipe gave other bytes when it was run again"

@@ -353,3 +353,10 @@ Test: `a_budget_too_long_to_read_back_does_not_stop_the_next_leader`.
 - **A job of 35 KB took the leader from 39 MB to 2.5 GB.** Its 1,000 stages named one recipe of 50,000 words, which counted
   once towards the job's limit and was copied for each stage, at submission and again in every lineage. The copies are now
   shared, each use counts, and a lineage shows the first 4 KiB of a command. The fuzzer's jobs are too small to have met this.
+
+## A dead node's port could go to another cluster
+
+A Python test could not restart a coordinator: "Address already in use". Other clusters were starting beside it. A port was
+claimed only while some launcher had its cluster open, and after `up --detach` none has, so that is the likely cause. Launchers now
+take ports in blocks of 32 that are wholly free, so a cluster's living nodes keep the others' ports. A cluster that is all down
+can still lose one.

@@ -16,7 +16,10 @@ use rand::seq::SliceRandom;
 use super::plan::Node;
 use crate::descriptors;
 
-const CANDIDATES: RangeInclusive<u16> = 10_000..=u16::MAX;
+const CANDIDATES: RangeInclusive<u16> = 10_016..=u16::MAX;
+/// Ports are taken in blocks that are wholly free. So the nodes that are up keep the port of one that
+/// is down, even when no launcher has their cluster open.
+const BLOCK: u16 = 32;
 
 /// Ports that no other launcher will choose while this lives.
 ///
@@ -26,8 +29,10 @@ const CANDIDATES: RangeInclusive<u16> = 10_000..=u16::MAX;
 #[derive(Debug, Default)]
 pub(super) struct Ports {
     claims: Vec<UnixDatagram>,
-    /// The best is last.
+    /// The first port of each block. The best is last.
     untried: Vec<u16>,
+    /// What is left of the last block.
+    spare: Vec<u16>,
 }
 
 impl Ports {
@@ -42,19 +47,33 @@ impl Ports {
     /// A free port, if possible outside the range that the kernel hands to outgoing connections:
     /// one of those could take the port while its node is down.
     pub(super) fn reserve(&mut self) -> Result<u16> {
+        if self.spare.is_empty() {
+            self.claim_block()?;
+        }
+        Ok(self.spare.pop().expect("a block has ports"))
+    }
+
+    fn claim_block(&mut self) -> Result<()> {
         if self.untried.is_empty() {
             let _ = descriptors::raise_limit();
             let ephemeral = ephemeral_range().unwrap_or(32_768..=60_999);
-            self.untried = CANDIDATES.collect();
+            self.untried = CANDIDATES.step_by(BLOCK.into()).collect();
             self.untried.shuffle(&mut rand::rng());
-            self.untried.sort_by_key(|port| !ephemeral.contains(port));
+            self.untried.sort_by_key(|first| !block(*first).any(|port| ephemeral.contains(&port)));
         }
-        let found = std::iter::from_fn(|| self.untried.pop())
-            .find_map(|port| Some((port, claim(port).filter(|_| is_free(port))?)));
-        let (port, claim) = found.context("no port on 127.0.0.1 is free; is loopback up?")?;
-        self.claims.push(claim);
-        Ok(port)
+        let found = std::iter::from_fn(|| self.untried.pop()).find_map(|first| {
+            let claims = block(first).map(|port| claim(port).filter(|_| is_free(port)));
+            Some((first, claims.collect::<Option<Vec<_>>>()?))
+        });
+        let (first, claims) = found.context("no port on 127.0.0.1 is free; is loopback up?")?;
+        self.claims.extend(claims);
+        self.spare = block(first).collect();
+        Ok(())
     }
+}
+
+fn block(first: u16) -> RangeInclusive<u16> {
+    first..=first + (BLOCK - 1)
 }
 
 fn claim(port: u16) -> Option<UnixDatagram> {
@@ -83,7 +102,17 @@ mod tests {
     }
 
     #[test]
-    fn nor_can_the_port_of_a_node_that_is_down_while_its_cluster_is_open() {
+    fn a_port_beside_one_that_is_in_use_is_not_chosen() {
+        let mut first = Ports::default();
+        let (up, down) = (first.reserve().unwrap(), first.reserve().unwrap());
+        let _node = TcpListener::bind((Ipv4Addr::LOCALHOST, up)).unwrap();
+        drop(first);
+        let mut second = Ports { untried: vec![down - down % BLOCK], ..Ports::default() };
+        assert!(second.reserve().is_err());
+    }
+
+    #[test]
+    fn the_port_of_a_node_that_is_down_cannot_be_claimed_while_its_cluster_is_open() {
         let port = Ports::default().reserve().unwrap();
         let (name, rack, address) = (String::new(), String::new(), format!("127.0.0.1:{port}"));
         let mut ports = Ports::default();
