@@ -97,7 +97,7 @@ fn copy_source(tree: &Path) -> Result<()> {
         ensure!(status.status()?.success(), "cannot copy {names:?} from {from:?}");
         Ok(())
     };
-    copy(&source(), &["Cargo.toml", "Cargo.lock", "crates"], tree)?;
+    copy(&source(), &["Cargo.toml", "Cargo.lock", "crates", "deploy"], tree)?;
     copy(&source().join("target/release"), &["deps", "build", ".fingerprint"], &release)
 }
 
