@@ -97,8 +97,8 @@ commit are of `c8f9900`.
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.24, 1.16; earlier, on a shared machine, 1.07 to 1.46 |
 | `faults`, 30 minutes on 8 cores (`5a56cbf`): `faults`, `operations` | 300, 1,000,000 | 541, 537; 2.7 and 2.9 million. On the two commits tried before it: 525, 541; 2.8 and 3.1 million |
 | `faults`: `violations` | 0 | 0 in all four; a fifth, on `4338979`, lost its VM and has no verdict, so its seed is one of the first two ([fault-check.md](fault-check.md#after-the-last-fixes)) |
-| simulator (`4338979`, the same core as now): seeds with a violation | 0 of 10,000 | 0 of 10,000 |
-| planted bugs missed (`5a56cbf`) | 0 of 6 | 0 of 7 |
-| on 11 VMs, with power cuts (`5a56cbf`): violations | 0 | 0, in 49 faults and 583,217 operations |
+| simulator (`4d70ba4`): seeds with a violation | 0 of 10,000 | 0 of 10,000 |
+| planted bugs missed (`4d70ba4`) | 0 of 6 | **1 of 10**, on a busy machine ([fault-check.md](fault-check.md#the-last-check-on-4d70ba4)) |
+| on 11 VMs, with power cuts (`4d70ba4`): violations | 0 | **2**, both reads that hung, in 49 faults and 576,553 operations |
 
 The `python` benchmark's figures are in [python-speed.md](python-speed.md).

@@ -233,3 +233,29 @@ folders, and a revoked token 73 times.
 **What it showed.** No violation. [s3.md](../docs/s3.md) said that after a 503 "a HEAD tells" whether a write was saved. Nothing
 recalls a commit that is on its way, so the checker lets one land late, and the page now says so. And with three writers
 overwriting one path without pause, 25% of Python's whole-file reads raised `TryAgain`, where the gateway would open the path again.
+
+## The last check, on `4d70ba4`
+
+**On 11 VMs it found a hang.** Seed 4161057689 drew the same 49 faults as before in another order, now with a gateway, an S3 client and
+a Python client.
+
+| operations | S3 | Python | jobs | rebuilds | worst exposure | unsynced files dropped | all read, and again | violations |
+|---|---|---|---|---|---|---|---|---|
+| 576,553 | 21,444 | 22,903 | 2,179 | 32,739 | 0.9999 | 79 of 83 | in 101 s, and 56 s | **2** |
+
+The durable service was paused, and two seconds later all ten servers lost power and came back. Two Python reads that were waiting then had
+no answer after two minutes, which breaks **RetryableErrors**. Twenty more calls took over 20 s, and one 185 s. Each of those ended just after some later fault on
+a worker. The likely cause is that a client asks whether a silent worker is alive [on a second connection](client-silence.md), which a restarted
+worker answers, while the first stays half open. A process that is only killed resets its connections. The checker sets no limit on a Rust client's call,
+so earlier runs could not have reported it. No byte was wrong or lost, and no node panicked.
+
+The VMs' network also left the clients cut off for a minute or two after the last partition that included them. So the last three faults had no load, and
+much of the first reading's 101 s was that wait.
+
+**The planted bugs** did not build at first, since their copy of the source lacked `deploy/`. With that mended, seed 1762638240 caught nine in 3 to 386 s,
+and **missed the follower that read other bytes.** The machine was busy. To learn why, that bug's drill was played twelve more times: it
+caught it 6 times of 6 on quiet cores, and once of 6 beside 24 busy loops. There the wild task takes about as long as a worker's timeout, or longer, and the reader on
+a worker that is cut off is aborted before it runs. The drill does not notice that it showed nothing.
+
+**The simulator** had no failure in 10,000 seeds from 248040755. **The fuzzers** ran for 10 minutes each with no panic: 51,189,561 cases of wire frames,
+30,030,519 of job files, 19,245 of checkpoints, 127,440 of requests, 156,190 of reports, 264 of `strangers` and 147 of `members`.
