@@ -360,3 +360,12 @@ A Python test could not restart a coordinator: "Address already in use". Other c
 claimed only while some launcher had its cluster open, and after `up --detach` none has, so that is the likely cause. Launchers now
 take ports in blocks of 32 that are wholly free, so a cluster's living nodes keep the others' ports. A cluster that is all down
 can still lose one.
+
+## A client waited for five minutes on a worker that had lost power
+
+Found by the last run on 11 VMs, as two reads from Python with no answer after 120 s; 20 other calls took 20 to 185 s. Durable
+storage was paused, so relays and uploads were waiting, and then the workers lost power and were back within a second.
+A client that hears nothing asks on a new connection whether the worker lives, and waits on if so ([client-silence.md](client-silence.md)).
+The new worker said yes. The old connection had nothing to send, so nothing ever reset it. A killed process resets its
+connections, so no run on one machine could show this, and earlier runs on VMs had no limit on a native call. Callers now
+set TCP's keep-alive. No byte was wrong or lost.

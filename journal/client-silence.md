@@ -25,7 +25,8 @@ no one deadline works: a long one lets a paused worker hold the client, and with
 that needs longer starts over for ever and burns the scarce link each time. So after 2 s of silence the
 client opens a second connection and asks for a file that does not exist. Any reply shows that the
 worker is alive, and the wait goes on, for up to 5 minutes without progress. A paused worker is left
-after about 4 s.
+after about 4 s. That was not enough: a worker that lost power and came back answers too, so TCP's keep-alive is on as well
+([bugs-found.md](bugs-found.md)).
 
 **Blame does not last.** A reader reports the workers that failed it, and the obvious design keeps
 that list for the whole read. But a worker keeps its name across a restart, and may be where the file is

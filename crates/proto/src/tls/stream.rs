@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use rustix::net::sockopt;
 use tokio::{
     io::{AsyncRead, AsyncWrite, BufReader, ReadBuf},
     net::TcpStream,
@@ -18,6 +19,9 @@ use super::{Mismatch, Tls, host_of, refusal};
 
 /// How long a caller may hold a connection without finishing its handshake.
 const HANDSHAKE_DEADLINE: Duration = Duration::from_secs(10);
+/// When a caller's kernel asks whether a silent connection still exists, and how often again.
+const PROBE_AFTER: Duration = Duration::from_secs(4);
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The first byte of a handshake, and of none of our protocols.
 const HANDSHAKE_RECORD: u8 = 22;
 /// By itself rustls reads 4 KiB for each system call.
@@ -39,6 +43,10 @@ impl Stream {
     pub async fn connect(address: &str, tls: Option<&Tls>) -> io::Result<Self> {
         let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
+        // A host that lost power has told nobody. When it is back, it resets whatever probes it.
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, PROBE_AFTER)?;
+        sockopt::set_tcp_keepintvl(&socket, PROBE_INTERVAL)?;
         let Some(tls) = tls else { return Ok(Self(Layer::Plain(socket))) };
         let socket = BufReader::with_capacity(READ_BYTES, socket);
         let handshake = TlsConnector::from(tls.0.caller.clone()).connect(host_of(address)?, socket);
