@@ -81,15 +81,15 @@ commit are of `c8f9900`.
 | `machines`: `over_two_copies` at 16 workers | 1.5 | 1.56, 1.57, 1.60; with 4 cores a worker, **1.23, 1.18, 1.25** |
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
-| `sandbox` ([launch-cost.md](launch-cost.md), 8 cores): `launch_overhead_ms` | 5 | 0.7 (a shell pipeline is 1.7 times slower, pandas 1.3, DuckDB 1.4) |
-| `sandbox`: `io_slowdown` | 1.1 | 1.03 |
-| `marlow` (`4338979`): `worst_exposure_over_budget` | 1 | 1.000 |
-| `marlow`: `slowdown_p99` | 1.25 | 1.18; two other seeds, a little earlier, gave 1.19 and 1.13 |
-| `marlow`: `bytes_over_optimum` | 1.6 | 1.46 |
-| `recovery` (`5a56cbf`, 8 cores): `budget_violations`, `lost_files` | 0, 0 | 0, 0 |
-| `recovery`: `first_read_p99_over_budget` | 2 | 1.53 for a killed rack; **3.2** for a frozen one, and **3.7** for all workers |
-| `recovery`: `rerun_over_minimum` | 1.2 | 1.03; on `7bce8fe`, **1.43** for a frozen rack |
-| `pressure` (`5a56cbf`, 8 cores): `failed_jobs`, `lost_files`, `peak_memory_over_limit` | 0, 0, 1.05 | 0, 0, 1.00 |
+| `sandbox` (`0492b8c`, 8 cores), three runs: `launch_overhead_ms` | 5 | 0.57, 0.59, 0.99 (a shell pipeline is 1.7 times slower, pandas 1.2 to 1.4, DuckDB 1.3 to 1.6) |
+| `sandbox`: `io_slowdown` | 1.1 | 1.075, 1.093, 1.091 |
+| `marlow` (`0492b8c`), three seeds: `worst_exposure_over_budget` | 1 | 1.000 in each |
+| `marlow`: `slowdown_p99` | 1.25 | 1.18, 1.18, 1.17, on the seeds that it was tuned on |
+| `marlow`: `bytes_over_optimum` | 1.6 | 1.46, 1.48, 1.47 |
+| `recovery` (`0492b8c`, 8 cores), three runs: `budget_violations`, `lost_files` | 0, 0 | 0, 0 |
+| `recovery`: `first_read_p99_over_budget` | 2 | 1.91, 1.10, 1.30 for a killed rack; **4.1, 2.6, 2.7** for a frozen one, and **3.6, 3.4, 4.0** for all workers |
+| `recovery`: `rerun_over_minimum` | 1.2 | 1.12, 1.14, **1.21**; on `4d70ba4`, 1.16, 1.11, **1.51**. All are of the frozen rack: every kill gave 1.00 |
+| `pressure` (`0492b8c`, 8 cores), three runs: `failed_jobs`, `lost_files`, `peak_memory_over_limit` | 0, 0, 1.05 | 0, 0, 1.000 to 1.001 |
 | `metadata` (`5a56cbf`), at 50 million: `commits_per_s` | 50,000 | 114,200; earlier, on 14 shared cores, 62,200 and 58,900 |
 | `metadata`: `commit_p99_ms` | 20 | 9.9; in those runs, 19.2 and **24.7** |
 | `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.87, 42, 1.6, 1.0 |

@@ -10,6 +10,9 @@ What decided the day was not the policy, but whether cheap cuts were still in me
 | `bytes_over_optimum`, plain chains | at most 1.6 | 1.46 |
 | `slowdown_p99`, with the rack lost | at most 1.25 | 1.23, with no margin: seeds 2 and 3 give **1.26** and 1.20 |
 
+Those are the figures of the time, like all below. Since [lanes](lanes.md), the three seeds give 1.18, 1.18 and 1.17
+([docs/performance.md](../docs/performance.md#simulations)). The plot is of that later code, `0492b8c`.
+
 ## The model
 `./dev bench marlow` runs the product's own core in the simulator. All figures are from seed 1 unless they say otherwise.
 

@@ -47,7 +47,8 @@ rack losses, four seeds summed. Differences of 0.1 in p99, or 1% in time, are no
   fetch that is under way at the failure may still finish.)
 - **Still open.** A later run had 1.27 after a freeze. All the ancestors that it lost were dropped in the first
   0.3 s, a fifth of its budget, when a silent worker cannot yet be told from a busy one. `rerun_over_minimum` is
-  the worst of all runs, so it shows this; `killed_rerun_over_minimum` leaves the freeze out.
+  the worst of all runs, so it shows this; `killed_rerun_over_minimum` leaves the freeze out. Six runs
+  on quiet 8-core VMs (`4d70ba4`, `0492b8c`) gave 1.11 to 1.51 after a freeze, two of them over the bar, and 1.00 after every kill.
 
 ## Losing all workers
 
