@@ -56,12 +56,14 @@ pub(crate) async fn run(Arguments { nodes, jobs }: Arguments) -> Result<()> {
     }
     let cpu = |back: usize| runs[runs.len().saturating_sub(back)].leader_cpu_per_task;
     let failed_jobs = runs.iter().map(|run| run.failed_jobs).sum();
+    let false_deaths = runs.iter().map(|run| run.false_deaths).sum();
     let mut end = Figures::default();
     end.add("leader_cpu_per_task_growth", cpu(1).div_duration_f64(cpu(2)));
-    end.count("false_deaths", runs.iter().map(|run| run.false_deaths).sum());
+    end.count("false_deaths", false_deaths);
     end.count("failed_jobs", failed_jobs);
     Figures::print(&runs.into_iter().map(|run| run.figures).collect::<Vec<_>>(), &end);
     ensure!(failed_jobs == 0, "{failed_jobs} jobs failed, or gave a wrong result");
+    ensure!(false_deaths == 0, "{false_deaths} live workers were taken for dead");
     Ok(())
 }
 

@@ -125,8 +125,11 @@ fn an_interrupted_demo_leaves_nothing_behind() {
 fn soak_verifies_every_result_through_failures_and_draws_what_it_measured() {
     let out = tempfile::tempdir().unwrap();
     let small = "soak --slots 4 --jobs 2 --task-size 64KiB --workloads 2 --duration 12s";
-    let stdout =
-        stdout_of(&format!("{small} --failure-period 3s --out {}", out.path().display())).unwrap();
+    let stdout = stdout_of(&format!(
+        "{small} --allow-growth --failure-period 3s --out {}",
+        out.path().display()
+    ))
+    .unwrap();
     let line = last_line(&stdout);
     assert!(line["wrong_outputs"] == 0 && line["failed_jobs"] == 0, "{stdout}");
     assert!(line["reads_verified"].as_u64() > Some(0) && line["failures"].as_u64() > Some(2));

@@ -11,11 +11,12 @@ use std::{
     ops::Range,
     path::Path,
     sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use regrow_core::{Content, Error, FileId, JobState, Precondition, TokenId};
+use regrow_core::{Content, Error, ErrorKind, FileId, JobState, Precondition, TokenId};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub type Time = i64;
 
 /// When a call that never returned is taken to have.
 pub const NEVER: Time = Time::MAX;
+
+/// Many times the libraries' patience, so a call that takes this long hangs.
+pub const CALL_LIMIT: Duration = Duration::from_secs(120);
 
 /// The time now.
 pub fn now() -> Time {
@@ -228,6 +232,7 @@ pub enum Line {
 pub struct Recorder {
     file: Mutex<File>,
     calls: AtomicU64,
+    call_limit: Duration,
 }
 
 impl Recorder {
@@ -236,7 +241,7 @@ impl Recorder {
         fs::create_dir_all(dir)?;
         let path = dir.join(name).with_extension(EXTENSION);
         let file = File::create_new(&path).with_context(|| format!("cannot create {path:?}"))?;
-        Ok(Self { file: Mutex::new(file), calls: AtomicU64::new(0) })
+        Ok(Self { file: Mutex::new(file), calls: AtomicU64::new(0), call_limit: CALL_LIMIT })
     }
 
     /// Writes a line. A history with a hole proves nothing, so a failure ends the process.
@@ -252,7 +257,8 @@ impl Recorder {
         self.write(&Line::Violation(violation));
     }
 
-    /// Writes `call`, runs `work`, and writes what came of it.
+    /// Writes `call`, runs `work`, and writes what came of it. Work that outlasts [`CALL_LIMIT`] is
+    /// given up with an error that is not retryable, so a hang is a violation.
     pub async fn record<T>(
         &self,
         call: Call,
@@ -272,7 +278,9 @@ impl Recorder {
     ) -> Result<T, Error> {
         let number = self.calls.fetch_add(1, Ordering::Relaxed);
         self.write(&Line::Sent { number, at: now(), call, via });
-        let outcome = work.await;
+        let outcome = tokio::time::timeout(self.call_limit, work).await.unwrap_or_else(|_| {
+            Err(ErrorKind::Failed.because(format!("it gave no answer in {:?}", self.call_limit)))
+        });
         let at = now();
         let answer = outcome.as_ref().map_or_else(|error| Answer::Error(error.clone()), describe);
         self.write(&Line::Got { number, at, answer });
@@ -340,5 +348,29 @@ impl History {
         }
         self.operations.extend(open.into_values());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_native_call_that_never_returns_is_given_up_and_breaks_a_promise() {
+        let (dir, call_limit) = (tempfile::tempdir().unwrap(), Duration::from_millis(10));
+        let recorder = Recorder { call_limit, ..Recorder::create(dir.path(), "client").unwrap() };
+        recorder.write(&Line::Settings(regrow_core::Settings {
+            budget: call_limit,
+            budget_slots: 1,
+            durable_rate: regrow_core::ByteRate(1),
+            worker_timeout: call_limit,
+        }));
+        recorder.write(&Line::Settled);
+        let call = Call::Stat { path: "/b/names/g/0".into() };
+        let hang = recorder.record(call, std::future::pending(), |()| Answer::Done);
+        tokio::time::timeout(CALL_LIMIT, hang).await.expect("it is given up").unwrap_err();
+        let violations = crate::verify::verify(dir.path()).unwrap().violations;
+        let broken: Vec<_> = violations.iter().map(|violation| violation.promise).collect();
+        assert_eq!(broken, [Promise::RetryableErrors]);
     }
 }

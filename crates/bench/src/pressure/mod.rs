@@ -26,6 +26,9 @@ use crate::{
     workload::{self, Plan},
 };
 
+/// A worker's files may take this much of its configured memory.
+const MEMORY_OVER_LIMIT_MAX: f64 = 1.05;
+
 #[derive(clap::Args)]
 pub(crate) struct Arguments {
     /// Repeat the data [default: fresh data]
@@ -84,6 +87,16 @@ pub(crate) async fn run(arguments: Arguments) -> Result<()> {
     });
     println!("{line}");
     ensure!(failed_jobs + lost_files == 0, "there were failed jobs or lost files");
+    findings.iter().try_for_each(|it| check_peak(it.scenario, it.peak_over_limit()))
+}
+
+fn check_peak(scenario: Scenario, over_limit: f64) -> Result<()> {
+    let name = scenario.name();
+    ensure!(over_limit > 0.0, "in `{name}` the workers' memory could not be measured");
+    ensure!(
+        over_limit <= MEMORY_OVER_LIMIT_MAX,
+        "in `{name}` a worker used {over_limit:.3} times its memory"
+    );
     Ok(())
 }
 
@@ -142,4 +155,15 @@ fn print(findings: &[Findings]) {
     let names = findings.iter().map(|it| it.scenario.name());
     let header: Vec<_> = ["scenario"].into_iter().chain(names).collect();
     report::print_table(&header, rows, CellAlignment::Right);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peak_that_is_over_the_limit_or_was_not_measured_fails() {
+        let passes = [0.0, 1.05, 1.06].map(|peak| check_peak(Scenario::Live, peak).is_ok());
+        assert_eq!(passes, [false, true, false]);
+    }
 }

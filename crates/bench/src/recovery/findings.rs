@@ -99,6 +99,13 @@ pub(super) fn conclude(findings: &[Findings], seed: u64, budget: Duration) -> Re
     });
     println!("{line}");
     ensure!(violations + lost_files + failed_jobs == 0, "a promise was broken");
+    for Findings { run, exposures, .. } in findings {
+        ensure!(
+            exposures.files > 0,
+            "the traces of the run `{}` show no file to audit",
+            run.name()
+        );
+    }
     Ok(())
 }
 
@@ -128,4 +135,27 @@ fn print(findings: &[Findings], budget: Duration) {
     let names = findings.iter().map(|it| it.run.name());
     let header: Vec<_> = ["run"].into_iter().chain(names).collect();
     report::print_table(&header, rows, CellAlignment::Right);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_in_which_no_file_was_audited_fails() {
+        let audited = |files| Findings {
+            run: Run::Rack,
+            failures: 1,
+            share: 1.0,
+            checkpointed_share: 0.0,
+            exposures: Exposures { files, worst: Duration::ZERO, violations: 0 },
+            reruns: Reruns { made: 0, minimum: 0 },
+            detection: None,
+            waits: Vec::new(),
+            lost_files: 0,
+            failed_jobs: 0,
+        };
+        assert!(conclude(&[audited(1)], 0, Duration::from_secs(1)).is_ok());
+        assert!(conclude(&[audited(1), audited(0)], 0, Duration::from_secs(1)).is_err());
+    }
 }

@@ -50,6 +50,9 @@ pub(crate) struct Arguments {
     /// How many different workloads take turns
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
     workloads: u64,
+    /// Do not fail if something grows. A short run ends before most things can level off
+    #[arg(long)]
+    allow_growth: bool,
     /// Where to write soak.svg and soak.csv
     #[arg(long, default_value = "target/soak", value_name = "FOLDER")]
     out: PathBuf,
@@ -110,8 +113,7 @@ async fn start_cluster(pool: &[Setup], flags: &Flags) -> Result<Testbed> {
     Testbed::start(&empty, &options, flags.folder_to_keep("soak")).await
 }
 
-/// Prints the table and the line of JSON. Only a wrong or missing result is an error: a short run
-/// ends before most things have had the time to level off.
+/// Prints the table and the line of JSON. A wrong or missing result is an error, and so is growth.
 fn conclude(
     arguments: &Arguments,
     tally: &Tally,
@@ -122,6 +124,7 @@ fn conclude(
     let trends = verdict::judge(samples, arguments.duration);
     verdict::print(&trends, remains);
     let (wrong_outputs, failed_jobs) = (tally.wrong_outputs.get(), tally.failed_jobs.get());
+    let growing = verdict::growing(&trends);
     let line = serde_json::json!({
         "seed": arguments.flags.seed,
         "slots": arguments.flags.slots(4),
@@ -131,10 +134,43 @@ fn conclude(
         "reads_verified": tally.reads_verified.get(),
         "wrong_outputs": wrong_outputs,
         "failed_jobs": failed_jobs,
-        "growing": verdict::growing(&trends),
+        "growing": growing,
         "third_quarter_last_quarter_remains": verdict::json(&trends, remains),
     });
     println!("{line}");
     ensure!(wrong_outputs + failed_jobs == 0, "there were wrong outputs or failed jobs");
+    ensure!(
+        growing.is_empty() || arguments.allow_growth,
+        "these did not level off: {}. If the run is too short for that, pass --allow-growth",
+        growing.join(", ")
+    );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+    use crate::Command;
+
+    #[test]
+    fn growth_fails_a_run_unless_it_is_allowed() {
+        let passes = |command: &str, value_at_minute: fn(u32) -> f64| {
+            let Command::Soak(arguments) = Command::parse_from(command.split(' ')) else {
+                panic!("`{command}` is no soak");
+            };
+            let sample = |minute| Sample {
+                at: Duration::from_secs(60) * minute,
+                values: gauges::all()
+                    .map(|(group, gauge)| ((group.key, gauge), value_at_minute(minute)))
+                    .collect(),
+            };
+            let samples: Vec<_> = (0..60).map(sample).collect();
+            conclude(&arguments, &Tally::default(), 0, &samples, &samples[0]).is_ok()
+        };
+        assert!(passes("bench soak", |_| 50.0));
+        assert!(!passes("bench soak", f64::from));
+        assert!(passes("bench soak --allow-growth", f64::from));
+    }
 }

@@ -8,7 +8,6 @@ use std::{
         unix::net::UnixListener,
     },
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use regrow_client::{Config, Result, Token};
@@ -24,10 +23,10 @@ use tokio::{
 };
 
 use super::Place;
-use crate::{blob::Blob, history::Via};
-
-/// Many times the libraries' patience, so a call that takes this long hangs.
-const CALL_LIMIT: Duration = Duration::from_secs(120);
+use crate::{
+    blob::Blob,
+    history::{CALL_LIMIT, Via},
+};
 
 /// The way to that process.
 pub(super) struct Bridge {

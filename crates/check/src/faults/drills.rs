@@ -9,6 +9,7 @@ use regrow_core::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use super::lanes::Traces;
 use crate::{
     blob::{Blob, content_of},
     clients::{RECOVERY_LIMIT, insist, upload_operator},
@@ -33,13 +34,24 @@ pub(super) async fn run(testbed: &Testbed, seed: u64) -> Result<u32> {
     drills.hostile_bytes(seed).await?;
     drills.change_without_majority().await?;
     drills.refusal().await?;
-    drills.unheard_lanes().await?;
-    let mut tries = 0;
-    while tries < TRIES_MAX && !drills.quarantine(tries).await? {
-        tries += 1;
-    }
+    let lanes = is_conclusive("unheard lanes", |number| drills.unheard_lanes(number)).await?;
+    let quarantine = is_conclusive("quarantine", |number| drills.quarantine(number)).await?;
     patiently(|| testbed.client.remove_prefix("/drill/")).await?;
-    Ok(u32::from(tries == TRIES_MAX))
+    Ok(u32::from(!lanes) + u32::from(!quarantine))
+}
+
+/// Plays a drill until it has brought its situation about, and says whether it ever did.
+async fn is_conclusive<Try>(name: &str, drill: impl Fn(u32) -> Try) -> Result<bool>
+where
+    Try: Future<Output = Result<bool>>,
+{
+    for number in 0..TRIES_MAX {
+        if drill(number).await? {
+            return Ok(true);
+        }
+        eprintln!("try {} of {TRIES_MAX} at the drill of {name} was inconclusive", number + 1);
+    }
+    Ok(false)
 }
 
 async fn patiently<T, Work>(work: impl Fn() -> Work) -> regrow_core::Result<T>
@@ -134,22 +146,34 @@ impl Drills<'_> {
 
     /// Rule 4: lineage is what happened. Workers that are cut off run a wild task and then its reader,
     /// and are back with that result when the wild task has been saved elsewhere, with other bytes.
-    async fn unheard_lanes(&self) -> Result<()> {
+    /// Says whether that could be brought about.
+    async fn unheard_lanes(&self, number: u32) -> Result<bool> {
         let (client, workers) = (&self.testbed.client, self.testbed.role(Role::Worker));
-        let (recipe, lanes) = (self.new_recipe("lanes"), workers.len() as u32);
-        let trial = job("tame-lanes", Stage::plain(0, lanes * 3, 1 << 10));
+        let name = format!("lanes-{number}");
+        let (recipe, lanes) = (self.new_recipe(&name), workers.len() as u32);
+        let trial = job(&format!("tame-{name}"), Stage::plain(0, lanes * 3, 1 << 10));
         self.run_job(&trial, &recipe, RECOVERY_LIMIT).await?;
         let short = Stage { rounds: ROUNDS * 150, ..Stage::plain(0, lanes, 1 << 10) };
-        let reader = Stage { mapping: Mapping::OneToOne, rounds: ROUNDS * 500, ..short.clone() };
-        let mut plan = job("lanes", Stage { is_wild: true, ..short });
+        // A follower leads its rerun by one worker timeout, which long tasks on busy cores can lose.
+        let rounds = (ROUNDS * 500) >> number;
+        let reader = Stage { mapping: Mapping::OneToOne, rounds, ..short.clone() };
+        let mut plan = job(&name, Stage { is_wild: true, ..short });
         plan.stages.push(reader);
+        let (unheard, coordinators) =
+            (&workers[..workers.len() / 2], self.testbed.role(Role::Coordinator));
+        let traces = |hosts| Traces::from_now(&self.testbed.place.history, hosts);
+        let (attempts, facts) = (traces(unheard)?, traces(&coordinators)?);
         let job = client.submit(plan.spec(&recipe)).await?.id;
         sleep(GLANCE / 50).await;
-        let coordinators = self.testbed.role(Role::Coordinator);
-        let cut = self.testbed.network.lose(&workers[..workers.len() / 2], &coordinators, 100)?;
+        let cut = self.testbed.network.lose(unheard, &coordinators, 100)?;
         let (outputs, mut made) = (plan.outputs(), Vec::new());
         for output in &outputs[..workers.len()] {
             made.push(self.read_once_saved(&output.path).await?);
+        }
+        // A follower that still runs when its worker is back is aborted, and tempts nobody.
+        let deadline = Instant::now() + GLANCE;
+        while !attempts.has_followed()? && Instant::now() < deadline {
+            sleep(GLANCE / 500).await;
         }
         drop(cut);
         patiently(|| client.wait_job(job)).await?;
@@ -160,7 +184,8 @@ impl Drills<'_> {
                 self.report(Promise::ExactBytes.broken(what));
             }
         }
-        Ok(self.testbed.await_nodes().await?)
+        self.testbed.await_nodes().await?;
+        attempts.has_tempted(&facts)
     }
 
     async fn read_once_saved(&self, path: &str) -> Result<Option<Blob>> {

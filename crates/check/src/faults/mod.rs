@@ -2,6 +2,7 @@
 
 mod drills;
 mod inject;
+mod lanes;
 mod schedule;
 
 use std::{

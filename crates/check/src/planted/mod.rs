@@ -37,10 +37,12 @@ fn source() -> PathBuf {
 impl Planted {
     /// Says whether every bug was caught.
     pub fn run(&self) -> Result<bool> {
+        let bugs: Vec<_> = BUGS.iter().filter(|bug| bug.name.contains(&self.filter)).collect();
+        let names: Vec<_> = BUGS.iter().map(|bug| bug.name).collect();
+        ensure!(!bugs.is_empty(), "no bug's name contains {:?}; they are {names:?}", self.filter);
         let scratch = tempfile::Builder::new().prefix("regrow-planted-").tempdir()?;
         let tree = scratch.path().join("tree");
         copy_source(&tree)?;
-        let bugs: Vec<_> = BUGS.iter().filter(|bug| bug.name.contains(&self.filter)).collect();
         // Each bug's run goes on while the next is built.
         let caught = thread::scope(|scope| -> Result<Vec<bool>> {
             let mut runs = Vec::new();
@@ -138,6 +140,12 @@ impl Edit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_filter_that_matches_no_bug_is_an_error() {
+        let planted = Planted { filter: "no-such-bug".into(), duration: "1s".into(), seed: 1 };
+        assert!(planted.run().unwrap_err().to_string().contains("no bug's name"));
+    }
 
     #[test]
     fn every_planted_bug_still_fits_the_source() {

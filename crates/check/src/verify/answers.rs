@@ -4,16 +4,20 @@ use std::collections::HashMap;
 
 use regrow_core::{ErrorKind, JobState, Precondition, Settings};
 
-use crate::history::{Answer, Call, Operation, Promise, Violation};
+use crate::history::{Answer, CALL_LIMIT, Call, Operation, Promise, Violation};
 
 pub(super) fn check(operations: &[Operation], settings: &Settings) -> Vec<Violation> {
     let mut violations = Vec::new();
     let mut files = HashMap::new();
     for operation in operations {
-        let Some(answer) = operation.definite_answer() else { continue };
-        if let Some(promise) = broken_by(&operation.call, answer, settings) {
+        let answer = operation.definite_answer();
+        if let Some(promise) = answer.and_then(|it| broken_by(&operation.call, it, settings)) {
             violations.push(promise.broken(operation.describe()));
+        } else if is_late(operation) {
+            let what = format!("after more than {CALL_LIMIT:?}, {}", operation.describe());
+            violations.push(Promise::RetryableErrors.broken(what));
         }
+        let Some(answer) = answer else { continue };
         if let Answer::File { id, content, .. } | Answer::Opened { id, content } = answer {
             let file = (operation.call.subject(), content);
             let first = *files.entry(id).or_insert(file);
@@ -24,6 +28,12 @@ pub(super) fn check(operations: &[Operation], settings: &Settings) -> Vec<Violat
         }
     }
     violations
+}
+
+/// A call whose client was killed has no answer, early or late.
+fn is_late(operation: &Operation) -> bool {
+    operation.answer.is_some()
+        && u128::from(operation.returned.abs_diff(operation.sent)) > CALL_LIMIT.as_micros()
 }
 
 fn broken_by(call: &Call, answer: &Answer, settings: &Settings) -> Option<Promise> {

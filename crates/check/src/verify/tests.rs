@@ -106,6 +106,15 @@ fn a_read_gives_the_exact_range_or_a_retryable_error() {
 }
 
 #[test]
+fn a_native_call_that_takes_minutes_breaks_a_promise_whatever_its_answer() {
+    for answer in [file(A), error(ErrorKind::TryAgain)] {
+        let after = |seconds: Time| broken(vec![(0, seconds * 1_000_000, put(A), answer.clone())]);
+        assert_eq!(after(119), []);
+        assert_eq!(after(185), [Promise::RetryableErrors]);
+    }
+}
+
+#[test]
 fn a_task_shows_all_its_outputs_or_none() {
     let (submit, [(first, blob), (second, _)]) = job();
     let after = |mut calls: Vec<_>| {
