@@ -99,6 +99,7 @@ commit are of `c8f9900`.
 | `faults`: `violations` | 0 | 0 in all four; a fifth, on `4338979`, lost its VM and has no verdict, so its seed is one of the first two ([fault-check.md](fault-check.md#after-the-last-fixes)) |
 | simulator (`4d70ba4`): seeds with a violation | 0 of 10,000 | 0 of 10,000 |
 | planted bugs missed (`4d70ba4`) | 0 of 6 | **1 of 10**, on a busy machine ([fault-check.md](fault-check.md#the-last-check-on-4d70ba4)) |
+| planted bugs missed (`93f907c`), with the drill mended | 0 of 6 | 0 of 10, on the seed that missed and a busy machine ([fault-check.md](fault-check.md#checks-that-could-pass-without-checking)) |
 | on 11 VMs, with power cuts (`4d70ba4`): violations | 0 | **2**, both reads that hung, in 49 faults and 576,553 operations |
 
 The `python` benchmark's figures are in [python-speed.md](python-speed.md).

@@ -259,3 +259,30 @@ a worker that is cut off is aborted before it runs. The drill does not notice th
 
 **The simulator** had no failure in 10,000 seeds from 248040755. **The fuzzers** ran for 10 minutes each with no panic: 51,189,561 cases of wire frames,
 30,030,519 of job files, 19,245 of checkpoints, 127,440 of requests, 156,190 of reports, 264 of `strangers` and 147 of `members`.
+
+## Checks that could pass without checking
+
+`93f907c` mends the checker after that miss and that hang. Its store is that of `05b57f9`.
+
+**The drill for lanes.** Our guess was that the worker's timeout aborted the follower before it ran. The traces showed that it ran for seconds, and was
+aborted when its worker came back: the drill ended the cut as soon as the wild tasks were saved elsewhere, which on slow cores is before the follower ends. So the cut
+now lasts until a follower has ended. That follower leads its rerun by only one worker timeout and can still lose, so the drill then reads the traces. It counts
+only if the follower's worker came back after its input was saved from another worker, and before its own task was saved. Otherwise it plays again with readers half
+as long, three times in all, and then counts in `drills_inconclusive`.
+
+| with the bug planted | before | now |
+|---|---|---|
+| the drill beside 24 busy loops on 12 cores | caught 1 of 6 | 6 of 6: two at the first try, four at the second |
+| `planted --seed 1762638240`, once each, on a busy machine | **missed 1 of 10** | missed 0 of 10. This bug took 9 s, and the others 3 to 357 s |
+
+With no bug planted, the two-minute run of `./dev test` passed once on 2 cores, where the drill needed its second try.
+
+**A Rust client's call** now has Python's limit of two minutes. The client gives it up, and a history that holds a later answer fails too. Judged again, the record
+of the 11 VMs has three violations: the two reads, and the write of 185 s.
+
+**Exit codes.** These now fail:
+- `planted` with a filter that matches no bug, and `regrow-sim` with no threads or no seeds.
+- `recovery`, if any of its runs audited no file.
+- `pressure`, if a worker's peak is over 1.05 times its memory, or was not measured.
+- `scale`, if a live worker was taken for dead.
+- `soak`, if anything grows. Its test of 12 s ends before things can level off, so it passes `--allow-growth`, and checks what it did before.
