@@ -286,3 +286,8 @@ of the 11 VMs has three violations: the two reads, and the write of 185 s.
 - `pressure`, if a worker's peak is over 1.05 times its memory, or was not measured.
 - `scale`, if a live worker was taken for dead.
 - `soak`, if anything grows. Its test of 12 s ends before things can level off, so it passes `--allow-growth`, and checks what it did before.
+
+**An independent review** of `93f907c` and `05b57f9`, by reading alone, found every check at least as strict as before: each try of the drill is judged in full, a call that is
+given up is always a violation, and the soak's test asserts what it did. Two things still pass: a run whose drills were all inconclusive, and a call that hangs in a run's last two minutes,
+which is nearly all of the run in `./dev test`. The keep-alive covers the hang, and no other caller's wait has that flaw, but in `05b57f9` only callers probe: an upload whose client
+loses power keeps one of its worker's 32 places for uploads and relays, and its memory, for ten minutes.
