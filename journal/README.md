@@ -77,8 +77,8 @@ commit are of `c8f9900`.
 | `io`: `remote_read_share` | 0.75 | **0.74, 0.73, 0.70**; with 1 client, 0.84 or more |
 | `io`: `write_over_alluxio` | 4 | **1.4, 1.0, 1.1**; with 1 client, **3.6 to 3.9** |
 | `io`: copies that a hot file's first holder sends, of 31 | not the limit | 3, 3, 2 |
-| `machines` (`8b5c8b8`, 2 cores a worker): 16 and 48 workers, of linear from 4 | 0.80 | 16: 0.90, 0.88, and 1.17 on faster VMs. 48: **0.781, 0.795, 0.786**, 0.800, **0.779, 0.779** |
-| `machines`: `over_two_copies` at 16 workers | 1.5 | 1.56, 1.57, 1.60; with 4 cores a worker, **1.23, 1.18, 1.25** |
+| `machines` (`4d70ba4`, 2 cores a worker), three runs: 16 and 48 workers, of linear from the median at 4 | 0.80 | 16: 1.22, 1.12, 1.15. 48: 1.01, 1.05, 0.89; against the best run at 4, 0.84, 0.87, **0.74** |
+| `machines` (`4d70ba4`): `over_two_copies` at 16 workers | 1.5 | 1.68, 1.52, 1.69; with 4 cores a worker, on `8b5c8b8`, **1.23, 1.18, 1.25** |
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
 | `sandbox` (`0492b8c`, 8 cores), three runs: `launch_overhead_ms` | 5 | 0.57, 0.59, 0.99 (a shell pipeline is 1.7 times slower, pandas 1.2 to 1.4, DuckDB 1.3 to 1.6) |
