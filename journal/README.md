@@ -67,7 +67,7 @@ commit are of `c8f9900`.
 | `pipelines`: `share` | 0.80 | 0.865, 0.875, and 1.09 on a VM that sped up; on AMD, 0.861, 0.809, 0.851 |
 | `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.938, 0.957**, and 1.19 in that same run; on AMD, **0.947**, 1.025, 1.080 |
 | `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
-| `tail` (`4338979`, 8 slots), 1,008 jobs: `p99_over_no_fault` | 1.5 | 1.13; with the leader killed too, 1.17 |
+| `tail` (`0492b8c`, 8 slots), 1,008 jobs: `p99_over_no_fault` | 1.5 | 1.14; with the leader killed too, 1.13. On `4d70ba4`, 1.01 and 1.14 |
 | `rivals` (`4338979`), three runs: `over_two_copies` | 1.1 | **0.99, 1.03**, 1.19 |
 | `rivals`: `over_three_copies` | 1.3 | **1.11, 1.17, 1.26** |
 | `rivals`: `over_write_through` | 4 | 10.2, 10.0, 10.8 |

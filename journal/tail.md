@@ -62,3 +62,18 @@ queue, which hides much of the loss. Killing the leader too reran 2.6 times as m
 for a moment with no leader to shelter what the lost files would be regrown from.
 
 It was run only on 8 slots, where a rack is one worker and one job can fill the cluster.
+
+## Two more full runs
+Each has 63 new episodes on VMs of 8 cores: 21 of them for `4d70ba4`, and for `0492b8c` the 13 that had been quickest. No job failed.
+The commits do not differ in how they run tasks or recover, so the gap between 1.01 and 1.14 comes from the seeds and the machines.
+
+| | `4d70ba4`: no fault | rack | rack and leader | `0492b8c`: no fault | rack | rack and leader |
+|---|--:|--:|--:|--:|--:|--:|
+| median job, s | 9.4 | 10.1 | 12.4 | 8.6 | 9.1 | 11.2 |
+| 99th percentile, s | 26.9 | 27.2 | 30.7 | 23.0 | 26.2 | 26.0 |
+| **over no fault** | | **1.01** | **1.14** | | **1.14** | **1.13** |
+| the same, nine times in ten | | 0.91 to 1.07 | 1.02 to 1.22 | | 1.07 to 1.23 | 1.10 to 1.23 |
+| 99th percentile of a job over itself | | 1.82 | 2.52 | | 1.82 | 2.58 |
+| tasks rebuilt | 4 | 2,038 | 4,905 | 0 | 1,914 | 4,130 |
+
+Killing the leader too still slows the median job by about 30%, and reruns over twice as many tasks as the rack alone.
