@@ -63,15 +63,15 @@ commit are of `c8f9900`.
 
 | what | bar | measured |
 |---|---|---|
-| `pipelines` (`4338979`, `5a56cbf`), three runs: `share_rack_loss` | 0.70 | 0.817, 0.863, 0.916 on Intel; in `rivals`, on AMD, 0.790, 0.803, 0.856 |
-| `pipelines`: `share` | 0.80 | 0.865, 0.875, and 1.09 on a VM that sped up; on AMD, 0.861, 0.809, 0.851 |
-| `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.938, 0.957**, and 1.19 in that same run; on AMD, **0.947**, 1.025, 1.080 |
+| `pipelines` (`4d70ba4`), three runs: `share_rack_loss` | 0.70 | 0.898, 0.831, 0.907; in `rivals`, 0.857, 0.774, 0.890. With the read-back on the clock, 0.63 to 0.70 |
+| `pipelines`: `share` | 0.80 | 0.859, 0.891, 0.987. With the read-back, 0.68 to 0.78 |
+| `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.998**, 1.029, 1.128. With the read-back, 0.79 to 0.89 |
 | `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
 | `tail` (`0492b8c`, 8 slots), 1,008 jobs: `p99_over_no_fault` | 1.5 | 1.14; with the leader killed too, 1.13. On `4d70ba4`, 1.01 and 1.14 |
-| `rivals` (`4338979`), three runs: `over_two_copies` | 1.1 | **0.99, 1.03**, 1.19 |
-| `rivals`: `over_three_copies` | 1.3 | **1.11, 1.17, 1.26** |
-| `rivals`: `over_write_through` | 4 | 10.2, 10.0, 10.8 |
-| `rivals`: `over_ray` | 1.25 | **1.23**, 1.32, 1.47 |
+| `rivals` (`4d70ba4`), three runs: `over_two_copies` | 1.1 | **1.07, 1.05**, 1.17. With the read-back, 0.93 to 0.99 |
+| `rivals`: `over_three_copies` | 1.3 | **1.21, 1.20**, 1.32 |
+| `rivals`: `over_write_through` | 4 | 10.6, 9.6, 10.4 |
+| `rivals`: `over_ray` | 1.25 | 1.40, 1.36, 1.60 |
 | `io` (`b0fa4b1`, 8 cores), three runs: `write_share` | 0.6 | 0.66, **0.57, 0.59** |
 | `io`: `local_read_share` | 0.85 | **0.64, 0.55, 0.63**; with 8 clients, 0.90 or more |
 | `io`: `remote_read_share` | 0.75 | **0.74, 0.73, 0.70**; with 1 client, 0.84 or more |

@@ -186,3 +186,39 @@ We read the changes for a cost for each task or byte, and found none of that siz
 - Without TLS, files still go out by `sendfile`. The new checksum covers messages, and not files' bytes.
 - Only the C library is large enough for a head start. That happens once in a cluster's life, and the other workers ask again
   after pauses of 2 ms that grow to 300 at most. It is on the clock here, and we did not time it.
+
+## The last check, at full size
+Commit `4d70ba4`, on one 32-core AMD EPYC VM running nothing else (125 GiB, Linux 6.18). `./dev bench pipelines` and `./dev bench rivals`
+ran in turn, three times each, with their defaults. No run was left out or repeated, no output was wrong, and no job failed. The fixes
+that came after this commit, up to `05b57f9`, were not timed on this job.
+
+| seed | jobs an hour: no store | system tmpfs | regrow | rack lost | share | share_rack_loss | share_of_system_tmpfs | the three with the read-back | cores waited for the host's |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2255052953 | 3787 | 3260 | 3254 | 3402 | 0.859 | 0.898 | **0.998** | 0.678, 0.672, 0.789 | 14 s |
+| 1082060690 | 4079 | 3533 | 3635 | 3389 | 0.891 | 0.831 | 1.029 | 0.733, 0.663, 0.847 | 2 s |
+| 1592165670 | 4127 | 3609 | 4072 | 3742 | 0.987 | 0.907 | 1.128 | 0.779, 0.681, 0.891 | 2 s |
+
+**Do not quote the 0.987.** By [the profile](main-job-speed.md#what-is-next) the store's own work is over a tenth of the machine, so the VM
+most likely became faster after the no-store run. In the first row the run that lost a rack was the faster, which is noise as well.
+The runs of `rivals` gave 0.857, 0.774 and 0.890 with the rack lost ([rivals.md](rivals.md#the-last-check)). The median of all six is 0.87.
+
+| | 2255052953: regrow | rack lost | 1082060690: regrow | rack lost | 1592165670: regrow | rack lost |
+|---|--:|--:|--:|--:|--:|--:|
+| time | 70.8 s | 67.7 s | 63.4 s | 68.0 s | 56.6 s | 61.6 s |
+| time with no store | 60.8 s | 60.8 s | 56.5 s | 56.5 s | 55.8 s | 55.8 s |
+| CPU % user / system / idle | 82 / 14 / 4 | 78 / 13 / 9 | 81 / 14 / 5 | 76 / 13 / 10 | 82 / 13 / 5 | 77 / 13 / 10 |
+| durable rate | 349.4 MB/s | 349.4 MB/s | 376.5 MB/s | 376.5 MB/s | 359.2 MB/s | 359.2 MB/s |
+| tasks saved | 29137 | 29137 | 30767 | 30767 | 28379 | 28379 |
+| tasks held at the gate | 391 | 367 | 609 | 388 | 220 | 256 |
+| bytes checkpointed | 18.2 GiB | 19.5 GiB | 18.9 GiB | 21.5 GiB | 16.2 GiB | 18.6 GiB |
+| bytes fetched | 63.7 GiB | 62.8 GiB | 68.5 GiB | 67.2 GiB | 57.5 GiB | 57.6 GiB |
+| files evicted | 1286 | 1319 | 1369 | 1396 | 1138 | 1299 |
+| files lost | 0 | 93 | 0 | 153 | 0 | 77 |
+| tasks rebuilt | 0 | 79 | 0 | 178 | 0 | 43 |
+| afterwards: bytes read back | 9.0 GiB | 9.0 GiB | 8.6 GiB | 8.6 GiB | 8.4 GiB | 8.4 GiB |
+| afterwards: time to read back | 19.9 s | 23.7 s | 14.8 s | 18.5 s | 15.7 s | 21.1 s |
+| afterwards: tasks rebuilt | 1303 | 2179 | 1036 | 1179 | 1194 | 1740 |
+
+The read-back is still the largest loss: it takes no store under a second. The benchmark does not say where its time goes. By arithmetic,
+the reruns would fill the slots for 2 to 5 s if they are average tasks, while all the results, uncompressed, would take 25 to 28 s at the durable
+rate. So we suspect the link, which carries the reruns' inputs too, but did not measure it.

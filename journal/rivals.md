@@ -176,3 +176,18 @@ and our tracer, log and checkpoints cost about as much ([main-job-speed.md](main
 time caps any share at about 0.93, so 1.3 times three copies, which is 0.90, would leave 3% for all that the store does.
 What lineage does save is network: 4.5 times fewer bytes than two copies. That shows where bytes cost something
 ([separate-machines.md](separate-machines.md)). The sweep of task sizes above was not repeated.
+
+## The last check
+Commit `4d70ba4` on a 32-core AMD EPYC VM running nothing else, with the seeds 4228967994, 3963553971 and 3142849488. No job failed and no
+output was wrong.
+
+| | share | regrow over it | bar | the same with the read-back | memory, GB | network, GB |
+|---|---|---|--:|---|--:|--:|
+| regrow | 0.86, 0.77, 0.89 | | | | 11.1 to 11.6 | 81 to 83 |
+| two copies | 0.80, 0.74, 0.76 | **1.07, 1.05**, 1.17 | 1.1 | 0.99, 0.93, 0.99 | 10.2 to 11.2 | 383 to 404 |
+| three copies | 0.71, 0.64, 0.68 | **1.21, 1.20**, 1.32 | 1.3 | 1.14, 1.10, 1.14 | 11.7 to 12.2 | 714 to 761 |
+| write-through | 0.08, 0.08, 0.09 | 10.6, 9.6, 10.4 | 4 | 8.6, 7.7, 7.9 | 2.3 to 4.4 | 326 to 339 |
+| Ray | 0.61, 0.57, 0.56 | 1.40, 1.36, 1.60 | 1.25 | 1.13, 1.10, 1.22 | 8.8 to 9.1 | 21 to 30 |
+
+Both bars for copies are still missed, in two runs of three. Ray's is now met, but the ranges overlap those above, and the two commits
+were not timed in turn, so this shows no gain.
