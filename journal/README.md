@@ -95,11 +95,11 @@ commit are of `c8f9900`.
 | `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.87, 42, 1.6, 1.0 |
 | `scale` (`5a56cbf`), two runs: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.6 |
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.24, 1.16; earlier, on a shared machine, 1.07 to 1.46 |
-| `faults`, 30 minutes on 8 cores (`5a56cbf`): `faults`, `operations` | 300, 1,000,000 | 541, 537; 2.7 and 2.9 million. On the two commits tried before it: 525, 541; 2.8 and 3.1 million |
-| `faults`: `violations` | 0 | 0 in all four; a fifth, on `4338979`, lost its VM and has no verdict, so its seed is one of the first two ([fault-check.md](fault-check.md#after-the-last-fixes)) |
-| simulator (`4d70ba4`): seeds with a violation | 0 of 10,000 | 0 of 10,000 |
+| `faults`, 30 minutes on 8 cores (`0492b8c`), plain and with TLS: `faults`, `operations` | 300, 1,000,000 | 716, 705; 3.1 and 3.3 million |
+| `faults`: `violations` | 0 | 0, 0; but one upload stalled for 44 s ([fault-check.md](fault-check.md#repeated-on-0492b8c)) |
+| simulator (`0492b8c`): seeds with a violation | 0 of 10,000 | 0 of 10,000; on `4d70ba4`, 0 of 10,000 others |
 | planted bugs missed (`4d70ba4`) | 0 of 6 | **1 of 10**, on a busy machine ([fault-check.md](fault-check.md#the-last-check-on-4d70ba4)) |
 | planted bugs missed (`93f907c`), with the drill mended | 0 of 6 | 0 of 10, on the seed that missed and a busy machine ([fault-check.md](fault-check.md#checks-that-could-pass-without-checking)) |
-| on 11 VMs, with power cuts (`4d70ba4`): violations | 0 | **2**, both reads that hung, in 49 faults and 576,553 operations |
+| on 11 VMs, with power cuts (`0492b8c`): violations | 0 | 0, in 49 faults and 732,380 operations. On `4d70ba4`, **2**, both reads that hung, in 49 faults and 576,553 operations. `0492b8c` has that bug too, and its seed did not meet it |
 
 The `python` benchmark's figures are in [python-speed.md](python-speed.md).

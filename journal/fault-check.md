@@ -260,9 +260,35 @@ a worker that is cut off is aborted before it runs. The drill does not notice th
 **The simulator** had no failure in 10,000 seeds from 248040755. **The fuzzers** ran for 10 minutes each with no panic: 51,189,561 cases of wire frames,
 30,030,519 of job files, 19,245 of checkpoints, 127,440 of requests, 156,190 of reports, 264 of `strangers` and 147 of `members`.
 
+## Repeated on `0492b8c`
+
+That commit mends a job's size limit, an authority's key and the choice of ports. Someone who had written neither the store nor the checker
+made each run once, with a new seed. The two long ones had a VM of 8 cores each, and 30 minutes of faults.
+
+| run | seed | faults | operations | Rust | S3 | Python | Python jobs | overwrites | token probes | tasks audited | rebuilds | violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| plain | 4176222026 | 716 | 3,132,733 | 2,829,153 | 114,750 | 188,830 | 860 | 27,919 | 12,863 | 385,398 | 140,581 | 0 |
+| TLS | 138176370 | 705 | 3,286,674 | 2,968,426 | 126,154 | 192,094 | 920 | 29,387 | 12,911 | 398,538 | 155,812 | 0 |
+| 11 VMs | 496023341 | 49 | 732,380 | 671,131 | 24,662 | 36,587 | 173 | 5,514 | 2,569 | 90,382 | 44,041 | 0 |
+
+The long runs recovered in 54 and 60 s, their peaks of memory were 0.997 and 0.995, and no drill was inconclusive. On the 11 VMs the cuts dropped 79 of 83
+unsynced files. Every file was read in 47 s, starting a minute and a half after the last fault, and again in 62 s after one more cut of all ten servers.
+
+**That pass does not clear the hang above,** which this commit still has. This seed never paused the durable service while workers lost power, and no call took over 20 s.
+
+**One upload stalled for 44 s** in the TLS run. No verdict showed it: it was found by sorting the calls by their length, and no other in the long runs took over 12 s.
+It had 2,219 bytes, began while workers' ports were corrupting bytes, and succeeded 0.16 s after every worker was next restarted. The likely cause, not reproduced, is a flipped
+bit in a length near its end. The worker then waits for bytes that never come, and the client waits up to 300 s for a worker that shows that it is alive.
+TCP's keep-alive would not end that, since both ends are up. **It is not fixed.** It costs only time, but more than the two minutes that the checker now allows.
+
+**The simulator** had no failure in 10,000 seeds from 415090000. **The fuzzers** ran for 90 s each from 2577130326, with no panic: 6,953,457 cases of wire frames,
+4,157,788 of job files, 2,778 of checkpoints, 14,693 of requests, 21,162 of reports, 40 of `strangers` and 23 of `members`.
+
+**The tests that were moved or merged** since `4d70ba4` were read too. Each has the assertions, deadlines and load that it had.
+
 ## Checks that could pass without checking
 
-`93f907c` mends the checker after that miss and that hang. Its store is that of `05b57f9`.
+`93f907c` mends the checker after the miss and the hang on `4d70ba4`. Its store is that of `05b57f9`.
 
 **The drill for lanes.** Our guess was that the worker's timeout aborted the follower before it ran. The traces showed that it ran for seconds, and was
 aborted when its worker came back: the drill ended the cut as soon as the wild tasks were saved elsewhere, which on slow cores is before the follower ends. So the cut
