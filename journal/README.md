@@ -58,8 +58,8 @@ durable storage. An entry's figures are of the code as it then was.
 
 ## Bars
 
-Misses are in bold. The entries and [docs/performance.md](../docs/performance.md) name each run's machine. Rows that name no
-commit are of `c8f9900`.
+Misses are in bold. The entries and [docs/performance.md](../docs/performance.md) name each run's machine. A row that names no
+commit is of the one above it, but for the corpus, which is a test.
 
 | what | bar | measured |
 |---|---|---|
@@ -79,20 +79,22 @@ commit are of `c8f9900`.
 | `io`: copies that a hot file's first holder sends, of 31 | not the limit | 3, 3, 2 |
 | `machines` (`4d70ba4`, 2 cores a worker), three runs: 16 and 48 workers, of linear from the median at 4 | 0.80 | 16: 1.22, 1.12, 1.15. 48: 1.01, 1.05, 0.89; against the best run at 4, 0.84, 0.87, **0.74** |
 | `machines` (`4d70ba4`): `over_two_copies` at 16 workers | 1.5 | 1.68, 1.52, 1.69; with 4 cores a worker, on `8b5c8b8`, **1.23, 1.18, 1.25** |
+| `python` (`05b57f9`, 8 cores), three runs: `read_share` | 0.8 | 1.90, 2.46, 1.59; for files of 4 MiB, which have no bar, 0.53 to 0.62 |
+| `python`: `tpch_wrong`, `tpch_slowdown` | 0, 1.5 | 0; 1.27, 1.25, 1.22. A cluster's first run of them, 1.94 to 1.98 |
 | corpus: deterministic programs accepted | 15, all | 32 of 32 |
 | corpus: others refused / repeat / do neither | of 40: at least 28 / the rest / at most 3 | of 54: 39 / 12 / 3 |
 | `sandbox` (`0492b8c`, 8 cores), three runs: `launch_overhead_ms` | 5 | 0.57, 0.59, 0.99 (a shell pipeline is 1.7 times slower, pandas 1.2 to 1.4, DuckDB 1.3 to 1.6) |
 | `sandbox`: `io_slowdown` | 1.1 | 1.075, 1.093, 1.091 |
 | `marlow` (`0492b8c`), three seeds: `worst_exposure_over_budget` | 1 | 1.000 in each |
 | `marlow`: `slowdown_p99` | 1.25 | 1.18, 1.18, 1.17, on the seeds that it was tuned on |
-| `marlow`: `bytes_over_optimum` | 1.6 | 1.46, 1.48, 1.47 |
+| `marlow`: `bytes_over_optimum` | 1.6 | 1.46, 1.48, 1.47, with the saves of spare bandwidth turned off |
 | `recovery` (`0492b8c`, 8 cores), three runs: `budget_violations`, `lost_files` | 0, 0 | 0, 0 |
 | `recovery`: `first_read_p99_over_budget` | 2 | 1.91, 1.10, 1.30 for a killed rack; **4.1, 2.6, 2.7** for a frozen one, and **3.6, 3.4, 4.0** for all workers |
 | `recovery`: `rerun_over_minimum` | 1.2 | 1.12, 1.14, **1.21**; on `4d70ba4`, 1.16, 1.11, **1.51**. All are of the frozen rack: every kill gave 1.00 |
 | `pressure` (`0492b8c`, 8 cores), three runs: `failed_jobs`, `lost_files`, `peak_memory_over_limit` | 0, 0, 1.05 | 0, 0, 1.000 to 1.001 |
-| `metadata` (`5a56cbf`), at 50 million: `commits_per_s` | 50,000 | 114,200; earlier, on 14 shared cores, 62,200 and 58,900 |
-| `metadata`: `commit_p99_ms` | 20 | 9.9; in those runs, 19.2 and **24.7** |
-| `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.87, 42, 1.6, 1.0 |
+| `metadata` (`05b57f9`, 16 cores of a busy machine), one run at 50 million: `commits_per_s` | 50,000 | 85,100; on `5a56cbf` and a quiet machine, 114,200 |
+| `metadata`: `commit_p99_ms` | 20 | 16.7; on `5a56cbf`, 9.9 |
+| `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.76, 42, 1.6, 1.9 |
 | `scale` (`5a56cbf`), two runs: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.6 |
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.24, 1.16; earlier, on a shared machine, 1.07 to 1.46 |
 | `faults`, 30 minutes on 8 cores (`0492b8c`), plain and with TLS: `faults`, `operations` | 300, 1,000,000 | 716, 705; 3.1 and 3.3 million |
@@ -101,5 +103,3 @@ commit are of `c8f9900`.
 | planted bugs missed (`4d70ba4`) | 0 of 6 | **1 of 10**, on a busy machine ([fault-check.md](fault-check.md#the-last-check-on-4d70ba4)) |
 | planted bugs missed (`93f907c`), with the drill mended | 0 of 6 | 0 of 10, on the seed that missed and a busy machine ([fault-check.md](fault-check.md#checks-that-could-pass-without-checking)) |
 | on 11 VMs, with power cuts (`0492b8c`): violations | 0 | 0, in 49 faults and 732,380 operations. On `4d70ba4`, **2**, both reads that hung, in 49 faults and 576,553 operations. `0492b8c` has that bug too, and its seed did not meet it |
-
-The `python` benchmark's figures are in [python-speed.md](python-speed.md).

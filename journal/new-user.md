@@ -35,6 +35,11 @@ These were found by reading, and the trials above ran on the fixes:
 - SIGTERM to `./dev` alone left cargo or the tests running, and interrupted tests left their folders.
 - `bench python` left its files in `/dev/shm` at SIGTERM, and `bench faults` its folder at any signal.
 
+## The two commands, from nothing
+
+Without root, on 2 cores. `./dev demo` in a fresh clone of `90f6c51` passed after 34 minutes, nearly all of it compiling, while other work
+competed for those cores. After a pull of `ceee6cb`, `./dev test` passed in 34 minutes more: 513 Rust tests and 480 in Python.
+
 ## Choices
 
 **Orphans are found by `down`; they do not end by themselves.** Nodes could watch their folder, but that adds a way for

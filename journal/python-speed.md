@@ -71,6 +71,9 @@ No answer was wrong. `read_share` was 1.9: a worker's files are in huge pages an
 digests are checked on several cores. **For files of 4 MiB it was 0.59.** Each open asks the leader and then the worker,
 and every byte is hashed before it is summed.
 
+Three later runs of `05b57f9`, on 8 cores of their own, gave slowdowns of 1.27, 1.25 and 1.22; cold, 1.94 to 1.98; with a rack lost,
+1.49, 1.95 and 1.81; and a `read_share` of 1.6 to 2.5 (0.53 to 0.62 for 4 MiB). So the busy machine had flattered us a little.
+
 ## What is left, and why
 
 | idea | measured | why not |
