@@ -97,9 +97,9 @@ commit is of the one above it, but for the corpus, which is a test.
 | `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.76, 42, 1.6, 1.9 |
 | `scale` (`5a56cbf`), two runs: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.6 |
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.24, 1.16; earlier, on a shared machine, 1.07 to 1.46 |
-| `faults`, 30 minutes on 8 cores (`0492b8c`), plain and with TLS: `faults`, `operations` | 300, 1,000,000 | 716, 705; 3.1 and 3.3 million |
-| `faults`: `violations` | 0 | 0, 0; but one upload stalled for 44 s ([fault-check.md](fault-check.md#repeated-on-0492b8c)) |
+| `faults`, 30 minutes on 8 cores (`05b57f9`): `faults`, `operations` | 300, 1,000,000 | 733; 3.4 million. Plain and with TLS on `0492b8c`: 716, 705; 3.1 and 3.3 million. On `4d70ba4`: 723, 727; 2.7 and 3.2 million |
+| `faults`: `violations` | 0 | 0; on `0492b8c`, 0, 0; on `4d70ba4`, 0, 0. But one upload stalled for 31 s, and on `0492b8c` one for 44 s ([fault-check.md](fault-check.md#repeated-on-05b57f9-with-the-keep-alive)) |
 | simulator (`0492b8c`): seeds with a violation | 0 of 10,000 | 0 of 10,000; on `4d70ba4`, 0 of 10,000 others |
 | planted bugs missed (`4d70ba4`) | 0 of 6 | **1 of 10**, on a busy machine ([fault-check.md](fault-check.md#the-last-check-on-4d70ba4)) |
 | planted bugs missed (`93f907c`), with the drill mended | 0 of 6 | 0 of 10, on the seed that missed and a busy machine ([fault-check.md](fault-check.md#checks-that-could-pass-without-checking)) |
-| on 11 VMs, with power cuts (`0492b8c`): violations | 0 | 0, in 49 faults and 732,380 operations. On `4d70ba4`, **2**, both reads that hung, in 49 faults and 576,553 operations. `0492b8c` has that bug too, and its seed did not meet it |
+| on 11 VMs, with power cuts (`05b57f9`), 49 faults a run: violations | 0 | 0 in 777,522 operations, with the seed that had failed, and 0 in 809,515 with a new one. On `4d70ba4`, **2** in 576,553, both reads that hung. On `0492b8c`, 0 in 732,380: it has that bug too, and its seed did not meet it |

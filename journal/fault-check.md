@@ -252,6 +252,14 @@ so earlier runs could not have reported it. No byte was wrong or lost, and no no
 The VMs' network also left the clients cut off for a minute or two after the last partition that included them. So the last three faults had no load, and
 much of the first reading's 101 s was that wait.
 
+**The two long runs** had a VM of 8 cores each, and 30 minutes of faults. They recovered in 53 and 55 s, their peaks of memory were 0.997 and 0.994, and
+no drill was inconclusive. Their calls were not sorted by length.
+
+| run | seed | faults | operations | Rust | S3 | Python | Python jobs | overwrites | token probes | tasks audited | rebuilds | violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| plain | 1781508715 | 723 | 2,685,789 | 2,414,615 | 103,005 | 168,169 | 660 | 24,331 | 12,026 | 319,689 | 105,685 | 0 |
+| TLS | 1675850572 | 727 | 3,158,129 | 2,854,502 | 119,027 | 184,600 | 836 | 27,941 | 12,352 | 377,491 | 149,130 | 0 |
+
 **The planted bugs** did not build at first, since their copy of the source lacked `deploy/`. With that mended, seed 1762638240 caught nine in 3 to 386 s,
 and **missed the follower that read other bytes.** The machine was busy. To learn why, that bug's drill was played twelve more times: it
 caught it 6 times of 6 on quiet cores, and once of 6 beside 24 busy loops. There the wild task takes about as long as a worker's timeout, or longer, and the reader on
@@ -285,6 +293,36 @@ TCP's keep-alive would not end that, since both ends are up. **It is not fixed.*
 4,157,788 of job files, 2,778 of checkpoints, 14,693 of requests, 21,162 of reports, 40 of `strangers` and 23 of `members`.
 
 **The tests that were moved or merged** since `4d70ba4` were read too. Each has the assertions, deadlines and load that it had.
+
+## Repeated on `05b57f9`, with the keep-alive
+
+Someone who had written neither the store nor the checker made each run once, with that commit's own checker, so before the mending below. The first run on
+11 VMs has the seed, the faults and the load that failed on `4d70ba4`. The other two seeds are new. There was no run with TLS.
+
+| run | seed | faults | operations | Rust | S3 | Python | Python jobs | overwrites | token probes | tasks audited | rebuilds | violations |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 11 VMs | 4161057689 | 49 | 777,522 | 715,080 | 24,460 | 37,982 | 162 | 5,766 | 2,398 | 90,177 | 42,564 | 0 |
+| 11 VMs | 3533797359 | 49 | 809,515 | 740,153 | 30,125 | 39,237 | 153 | 6,224 | 2,709 | 87,239 | 45,427 | 0 |
+| 30 minutes on 8 cores | 3964206009 | 733 | 3,419,376 | 3,095,106 | 127,659 | 196,611 | 1,000 | 29,885 | 13,155 | 417,096 | 172,986 | 0 |
+
+No node panicked. In each run on 11 VMs the cuts dropped 79 of 83 unsynced files, and the load lasted past the last fault. Every file was read in 45 and 42 s, and again
+in 60 and 56 s after one more cut of all ten servers. The long run recovered in 62 s, its peak of memory was 0.997, and no drill was inconclusive.
+
+That checker puts no limit on a Rust client's call, so every call was also sorted by its length:
+
+| run | longest: Rust | S3 | Python | calls over 20 s |
+|---|---|---|---|---|
+| 11 VMs, 4161057689, on `4d70ba4` | **185 s** | 13.5 s | **120 s**, given up | **22** |
+| 11 VMs, 4161057689 | 11.1 s | 15.3 s | 6.8 s | 0 |
+| 11 VMs, 3533797359 | 7.8 s | 15.1 s | 6.8 s | 0 |
+| 30 minutes | **30.7 s** | 12.5 s | 9.1 s | **1** |
+
+**The hang is gone.** With the seed that failed, 60 calls from Rust and Python were waiting when the servers lost power behind the paused durable service, and the longest took 5.5 s.
+The new seed happened to draw that pair of faults too. No call that was still open when its client ended had waited over 5.1 s. The S3 column shows less than the others,
+since boto3 is set to give up after 12 s of silence.
+
+**The stalled upload is not gone,** and needs no TLS. The call of 30.7 s wrote 5,585 bytes, began while workers' ports were corrupting bytes, and was answered within 0.01 s of a worker's
+restart. The next longest, 17.2 s, was a small upload that began under the same fault and ended after its worker was cut off. Both fit the cause that was guessed above.
 
 ## Checks that could pass without checking
 
