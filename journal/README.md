@@ -63,7 +63,9 @@ commit is of the one above it, but for the corpus, which is a test.
 
 | what | bar | measured |
 |---|---|---|
-| `pipelines` (`4d70ba4`), three runs: `share_rack_loss` | 0.70 | 0.898, 0.831, 0.907; in `rivals`, 0.857, 0.774, 0.890. With the read-back on the clock, 0.63 to 0.70 |
+| `pipelines` (`05b57f9`, Intel), three runs: `share_rack_loss` | 0.70 | 0.934, 0.935, 0.703. With the read-back on the clock, 0.59 to 0.70 |
+| `pipelines`: `share`; `share_of_system_tmpfs` | 0.80; 1.0 | **0.783**, 0.939, **0.753**; **0.780, 0.998, 0.841** |
+| `pipelines` (`4d70ba4`, AMD), three runs: `share_rack_loss` | 0.70 | 0.898, 0.831, 0.907; in `rivals`, 0.857, 0.774, 0.890. With the read-back on the clock, 0.63 to 0.70 |
 | `pipelines`: `share` | 0.80 | 0.859, 0.891, 0.987. With the read-back, 0.68 to 0.78 |
 | `pipelines`: `share_of_system_tmpfs` | 1.0 | **0.998**, 1.029, 1.128. With the read-back, 0.79 to 0.89 |
 | `pipelines`: `wrong_outputs`, `failed_jobs` | 0, 0 | 0, 0 |
@@ -95,8 +97,8 @@ commit is of the one above it, but for the corpus, which is a test.
 | `metadata` (`05b57f9`, 16 cores of a busy machine), one run at 50 million: `commits_per_s` | 50,000 | 85,100; on `5a56cbf` and a quiet machine, 114,200 |
 | `metadata`: `commit_p99_ms` | 20 | 16.7; on `5a56cbf`, 9.9 |
 | `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.76, 42, 1.6, 1.9 |
-| `scale` (`5a56cbf`), two runs: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.6 |
-| `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.24, 1.16; earlier, on a shared machine, 1.07 to 1.46 |
+| `scale` (`05b57f9`), two runs: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.4 and 17.2 |
+| `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.12, 1.01 |
 | `faults`, 30 minutes on 8 cores (`05b57f9`): `faults`, `operations` | 300, 1,000,000 | 733; 3.4 million. Plain and with TLS on `0492b8c`: 716, 705; 3.1 and 3.3 million. On `4d70ba4`: 723, 727; 2.7 and 3.2 million |
 | `faults`: `violations` | 0 | 0; on `0492b8c`, 0, 0; on `4d70ba4`, 0, 0. But one upload stalled for 31 s, and on `0492b8c` one for 44 s ([fault-check.md](fault-check.md#repeated-on-05b57f9-with-the-keep-alive)) |
 | simulator (`0492b8c`): seeds with a violation | 0 of 10,000 | 0 of 10,000; on `4d70ba4`, 0 of 10,000 others |

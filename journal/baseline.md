@@ -222,3 +222,15 @@ The runs of `rivals` gave 0.857, 0.774 and 0.890 with the rack lost ([rivals.md]
 The read-back is still the largest loss: it takes no store under a second. The benchmark does not say where its time goes. By arithmetic,
 the reruns would fill the slots for 2 to 5 s if they are average tasks, while all the results, uncompressed, would take 25 to 28 s at the durable
 rate. So we suspect the link, which carries the reruns' inputs too, but did not measure it.
+
+## On `05b57f9`, on a 32-core Intel VM
+
+| seed | no store, s | system tmpfs, s | regrow, s | rack lost, s | `share` | `share_rack_loss` | the latter with the read-back |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1240248671 | 56.8 | 56.5 | 72.5 | 60.8 | **0.783** | 0.934 | 0.690 |
+| 3489991356 | 68.2 | 72.5 | 72.6 | 72.9 | 0.939 | 0.935 | 0.704 |
+| 2722363332 | 54.9 | 61.3 | 72.9 | 78.1 | **0.753** | 0.703 | 0.588 |
+
+The first began just as other work ended. Its run with a rack lost was 16% faster than the one without, so the VM's speed moves by at
+least that much. Even so, two shares under 0.80 are lower than the earlier 0.87 and 0.88 on such a VM, and the three pairs timed alternately
+above also leaned the wrong way by 2.5%. **A small loss since tokens, TLS and the gateway is not ruled out.** It needs more pairs on this kind of VM.
