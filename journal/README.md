@@ -54,6 +54,7 @@ durable storage. An entry's figures are of the code as it then was.
 ## Checking
 
 - [fault-check.md](fault-check.md): holding real processes to the promises under faults, and the runs made.
+- [soak.md](soak.md): an hour under load and failures, what kept growing, and what still does.
 - [bugs-found.md](bugs-found.md): the bugs that the checks found, and their fixes.
 
 ## Bars
@@ -99,6 +100,7 @@ commit is of the one above it, but for the corpus, which is a test.
 | `metadata`: `rss_gib`, `disk_bytes_per_file`, `failover_s`, `restart_s` | 4, 250, 3, 10 | 2.76, 42, 1.6, 1.9 |
 | `scale` (`05b57f9`), two runs: `nodes`, `false_deaths`, `failed_jobs`, `idle_worker_rss_mib` | 1,000, 0, 0, 20 | 1,000, 0, 0, 17.4 and 17.2 |
 | `scale`: `leader_cpu_per_task_growth` | 1.5 | 1.12, 1.01 |
+| `soak` (`0492b8c`, 8 cores), an hour with 63 failures: gauges that level off | all | **31 of 33**. These grow: `records.jobs`, `catalog_kib.jobs`. Ended jobs are kept for a day ([soak.md](soak.md)) |
 | `faults`, 30 minutes on 8 cores (`05b57f9`): `faults`, `operations` | 300, 1,000,000 | 733; 3.4 million. Plain and with TLS on `0492b8c`: 716, 705; 3.1 and 3.3 million. On `4d70ba4`: 723, 727; 2.7 and 3.2 million |
 | `faults`: `violations` | 0 | 0; on `0492b8c`, 0, 0; on `4d70ba4`, 0, 0. But one upload stalled for 31 s, and on `0492b8c` one for 44 s ([fault-check.md](fault-check.md#repeated-on-05b57f9-with-the-keep-alive)) |
 | simulator (`0492b8c`): seeds with a violation | 0 of 10,000 | 0 of 10,000; on `4d70ba4`, 0 of 10,000 others |
