@@ -75,11 +75,11 @@ commit is of the one above it, but for the corpus, which is a test.
 | `rivals`: `over_three_copies` | 1.3 | **1.21, 1.20**, 1.32 |
 | `rivals`: `over_write_through` | 4 | 10.6, 9.6, 10.4 |
 | `rivals`: `over_ray` | 1.25 | 1.40, 1.36, 1.60 |
-| `io` (`b0fa4b1`, 8 cores), three runs: `write_share` | 0.6 | 0.66, **0.57, 0.59** |
-| `io`: `local_read_share` | 0.85 | **0.64, 0.55, 0.63**; with 8 clients, 0.90 or more |
-| `io`: `remote_read_share` | 0.75 | **0.74, 0.73, 0.70**; with 1 client, 0.84 or more |
-| `io`: `write_over_alluxio` | 4 | **1.4, 1.0, 1.1**; with 1 client, **3.6 to 3.9** |
-| `io`: copies that a hot file's first holder sends, of 31 | not the limit | 3, 3, 2 |
+| `io` (`05b57f9`, 8 cores), three runs: `write_share` | 0.6 | **0.56, 0.59**, 0.67 |
+| `io`: `local_read_share` | 0.85 | **0.64, 0.66, 0.74** |
+| `io`: `remote_read_share` | 0.75 | **0.68**, 0.751, 0.755 |
+| `io`: `write_over_alluxio` | 4 | **1.9, 2.5, 2.3** |
+| `io`: copies that a hot file's first holder sends, of 31 | not the limit | 2, 2, 2 |
 | `machines` (`4d70ba4`, 2 cores a worker), three runs: 16 and 48 workers, of linear from the median at 4 | 0.80 | 16: 1.22, 1.12, 1.15. 48: 1.01, 1.05, 0.89; against the best run at 4, 0.84, 0.87, **0.74** |
 | `machines` (`4d70ba4`): `over_two_copies` at 16 workers | 1.5 | 1.68, 1.52, 1.69; with 4 cores a worker, on `8b5c8b8`, **1.23, 1.18, 1.25** |
 | `python` (`05b57f9`, 8 cores), three runs: `read_share` | 0.8 | 1.90, 2.46, 1.59; for files of 4 MiB, which have no bar, 0.53 to 0.62 |
