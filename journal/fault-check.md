@@ -355,3 +355,9 @@ of the 11 VMs has three violations: the two reads, and the write of 185 s.
 given up is always a violation, and the soak's test asserts what it did. Two things still pass: a run whose drills were all inconclusive, and a call that hangs in a run's last two minutes,
 which is nearly all of the run in `./dev test`. The keep-alive covers the hang, and no other caller's wait has that flaw, but in `05b57f9` only callers probe: an upload whose client
 loses power keeps one of its worker's 32 places for uploads and relays, and its memory, for ten minutes.
+
+## The mends to the fuzzers, reviewed
+
+A second independent review of the mends to five tests found four stricter, and one eased in part: calls whose raw bytes are damaged had fallen from about
+100 a port to 33. As it advised, the drill now makes three times as many calls. No call is damaged in two parts any more, and the wire
+fuzzer now seldom sends a wrong checksum.

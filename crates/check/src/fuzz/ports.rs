@@ -17,7 +17,8 @@ use super::{
     peers::{CHECKSUM_BYTES, Raw},
 };
 
-const CONNECTIONS: usize = 300;
+/// A sixth of the calls to a data port have each part damaged, which is a hundred.
+const CONNECTIONS: usize = 900;
 const PATIENCE: Duration = Duration::from_millis(20);
 const HTTP: &[&[u8]] = &[
     b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0\0\0\x03\x01\x04\0\0\0\x01\x83\x86\x84",
